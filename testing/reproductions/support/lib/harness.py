@@ -165,11 +165,11 @@ class Cluster:
     def get_node(self, name: str) -> Any:
         return next(node for node in self.get_json("/v1/nodes")["nodes"] if node["name"] == name)
 
-    def submit_operation(self, operation_type: str, *names: str) -> Response:
-        return self.send_admin_request("POST", "/v1/operations", {"type": operation_type, "nodes": names})
+    def submit_operation(self, operation_type: str, *names: str, **fields: str) -> Response:
+        return self.send_admin_request("POST", "/v1/operations", {"type": operation_type, "nodes": names, **fields})
 
-    def start_operation(self, operation_type: str, *names: str) -> str:
-        response = self.submit_operation(operation_type, *names)
+    def start_operation(self, operation_type: str, *names: str, **fields: str) -> str:
+        response = self.submit_operation(operation_type, *names, **fields)
         require(response.status == 202, f"{operation_type} {names}: {response.status} {response.body[:120]!r}")
         return str(response.parse_json()["id"])
 
@@ -180,8 +180,8 @@ class Cluster:
 
         wait_until(is_done, f"operation {operation_id} is done")
 
-    def run_operation(self, operation_type: str, *names: str) -> None:
-        self.wait_for_operation(self.start_operation(operation_type, *names))
+    def run_operation(self, operation_type: str, *names: str, **fields: str) -> None:
+        self.wait_for_operation(self.start_operation(operation_type, *names, **fields))
 
     def spawn_nodes(self, count: int) -> list[str]:
         self.manifest_before_spawn = self.read_manifest()

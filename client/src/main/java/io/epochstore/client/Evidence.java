@@ -5,8 +5,8 @@ public enum Evidence {
     /** Its index, without disk I/O. Damage that no read or scrub has detected counts as a copy. */
     INDEX,
     /**
-     * The whole copy, which it reads from its disk and verifies. In a namespace with a retention, the indexes of all three
-     * replicas suffice instead (R10).
+     * The whole copy, which it reads from its disk and verifies, unless it has verified or written it within {@code
+     * verification_max_age}. In a namespace with a retention, the indexes of all three replicas suffice instead (R10).
      */
     CONTENT,
     /**
@@ -15,6 +15,6 @@ public enum Evidence {
      * only to {@code default}, until a generation is opened there (R3).
      */
     CONTENT_WITHOUT_MAJORITY,
-    /** As {@link #CONTENT}, but the copies are read in every namespace, as a write reads them. */
+    /** As {@link #CONTENT}, but the copies are read in every namespace and at any age, as a write reads them. */
     CONTENT_ALWAYS
 }

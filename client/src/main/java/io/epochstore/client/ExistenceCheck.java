@@ -240,7 +240,12 @@ final class ExistenceCheck extends LookupOperation {
                     .sendRequest(
                             Lane.INTERACTIVE,
                             new CheckDigests(
-                                    minEpoch, routedNamespace.id(), digests, group.shouldVerify(), isLeaseOptional),
+                                    minEpoch,
+                                    routedNamespace.id(),
+                                    digests,
+                                    group.shouldVerify(),
+                                    isLeaseOptional,
+                                    evidence != Evidence.CONTENT_ALWAYS && !routedNamespace.hasRetention()),
                             isLeaseOptional ? LARGE_COPY_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
                             response -> handleResponse(queries, response));
         });

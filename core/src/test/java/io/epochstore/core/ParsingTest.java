@@ -41,9 +41,8 @@ class ParsingTest {
 
     @Test
     void refusesASettingThatWouldBeRoundedToZero() {
-        assertThatThrownBy(() -> Setting.MAINTENANCE_VERIFICATION.checkValue("0.5"))
-                .hasMessageContaining("rounded to 0");
-        Setting.MAINTENANCE_VERIFICATION.checkValue("0.0");
+        assertThatThrownBy(() -> Setting.DELETION_PAUSED.checkValue("0.5")).hasMessageContaining("rounded to 0");
+        Setting.DELETION_PAUSED.checkValue("0.0");
         Setting.SCRUB_RATE.checkValue("0.5MiB");
     }
 

@@ -30,6 +30,7 @@ import io.epochstore.ledger.planner.Planner;
 import io.epochstore.ledger.planner.Reachability;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.HistoryEntry;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
@@ -80,8 +81,12 @@ public final class LedgerFixture {
     /** The load on each node. The default is high enough for the smallest waves. */
     public long readsPerSecond = 1000;
 
+    public long movedBytesPerSecond;
+
     /** The partition copies that nodes have made of data that they did not hold. */
     public int copyCount;
+
+    public final List<HistoryEntry> history = new ArrayList<>();
 
     private final RandomGenerator random;
     private LedgerState state = LedgerState.EMPTY;
@@ -122,6 +127,7 @@ public final class LedgerFixture {
         if (transition.delta() == null) {
             assertThat(getMap()).isSameAs(oldState.map());
         } else {
+            history.add(transition.historyEntry());
             assertThat(transition.historyEntry().epoch())
                     .isEqualTo(oldState.getEpoch() + 1)
                     .isEqualTo(state.getEpoch());
@@ -282,7 +288,7 @@ public final class LedgerFixture {
                     List.of(),
                     List.of(),
                     List.of());
-            Traffic traffic = new Traffic(readsPerSecond, 0, 0, 0, 0, 0, 0);
+            Traffic traffic = new Traffic(readsPerSecond, 0, 0, 0, movedBytesPerSecond, 0, 0);
             nodes.put(
                     node.id(),
                     new NodeObservation(

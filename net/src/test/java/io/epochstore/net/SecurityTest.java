@@ -390,7 +390,7 @@ class SecurityTest {
         }
         Endpoint target = fixture.startServer(
                 createConfig(CLUSTER_ID, 0, credentials),
-                (_, responder) -> responder.accept(new Response.HeartbeatAck(1, true, 1, 0)));
+                (_, responder) -> responder.accept(new Response.HeartbeatAck(1, true, 1, 0, 0)));
         assertFailure(
                 fixture.callServer(transport, target, PEER_REQUEST), ErrorCode.WRONG_TARGET, "not a ledger member");
     }

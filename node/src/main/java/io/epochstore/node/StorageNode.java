@@ -310,6 +310,8 @@ public final class StorageNode implements RequestHandler {
 
     private void applyMapToStore(ClusterMap map) {
         reportedEpoch = view.getReportedEpoch();
+        context.store()
+                .setScrubMaxAge(map.getVerificationMaxAgeNanos(), map.settings().getValue(Setting.REPAIR_NODE_RATE));
         context.store().setScrubRate(map.settings().getValue(Setting.SCRUB_RATE));
         if (view.isRegistered() && view.getSelf().incarnation() != activeIncarnation) {
             activeIncarnation = view.getSelf().incarnation();
@@ -355,6 +357,11 @@ public final class StorageNode implements RequestHandler {
         @Override
         public void setRepairBudget(long bytesPerSecond) {
             sync.setRepairBudget(bytesPerSecond);
+        }
+
+        @Override
+        public void setReferenceTime(long referenceMillis) {
+            sync.setReferenceTime(referenceMillis);
         }
     }
 }

@@ -251,7 +251,8 @@ class FalseMapTest extends NodeTestBase {
                     epoch.getAsLong(),
                     random.nextBoolean(),
                     random.nextBoolean(),
-                    random.nextBoolean()));
+                    random.nextBoolean(),
+                    null));
         }
         Supplier<ReplicaSet> set = () -> {
             Collections.shuffle(nodeIds, random);

@@ -143,7 +143,7 @@ public final class ScriptedLedger {
                         null);
             case Heartbeat heartbeat -> {
                 lastHeartbeats.put(heartbeat.nodeId(), heartbeat);
-                yield new Response.HeartbeatAck(getEpoch(), isLeader, membership.version(), repairBytesPerSecond);
+                yield new Response.HeartbeatAck(getEpoch(), isLeader, membership.version(), repairBytesPerSecond, 0);
             }
             case Register register when isLeader -> registerNode(register);
             default -> new Response.Failure(ErrorCode.NOT_LEADER, "not the leader");

@@ -13,7 +13,9 @@ import io.epochstore.core.message.LogPage;
 import io.epochstore.store.index.CopyState;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +130,27 @@ public interface BlobStore {
     void verifyBlobByDigest(Digest digest, Consumer<CopyState> callback);
 
     /**
+     * As {@link #verifyBlob}, for the copies that no client waits for. They have a queue of their own, and adjacent ones share a
+     * read. {@code callback} runs once for each digest.
+     */
+    void verifyBlobs(List<Digest> digests, BiConsumer<Digest, CopyState> callback);
+
+    /** Returns a scan that passes each partition that it has completed to {@code completionListener}. */
+    VerificationScan createVerificationScan(IntConsumer completionListener);
+
+    /**
+     * Whether the copy is not known to be damaged, and is known to be verified or written within {@code maxAgeNanos}. Always false
+     * for an age of 0, and before {@link #setReferenceTime}.
+     */
+    boolean isVerifiedWithin(Digest digest, long maxAgeNanos);
+
+    /** As {@link #isVerifiedWithin(Digest, long)}, for all copies of {@code partition} that are not known to be damaged. */
+    boolean isVerifiedWithin(int partition, long maxAgeNanos);
+
+    /** Gives the present time of another machine, in Unix milliseconds. An age must be within its limit by both clocks. */
+    void setReferenceTime(long referenceMillis);
+
+    /**
      * Stores {@code content} of up to {@link Limits#CHUNK_BYTES}, which the caller has verified against {@code digest}.
      * The append is ordered at this call. It succeeds once a copy and a claim that covers {@code claim} are durable and in the
      * digest log. An existing copy is read, and is replaced unless it is intact; its other claims stay.
@@ -240,6 +263,9 @@ public interface BlobStore {
     void discardDamagedCopy(Digest digest, Consumer<Boolean> callback);
 
     void setScrubRate(long bytesPerSecond);
+
+    /** Unless the scrub is stopped, raises its rate as far as {@code maxBytesPerSecond} to verify each copy within {@code maxAgeNanos}, if that is not 0. */
+    void setScrubMaxAge(long maxAgeNanos, long maxBytesPerSecond);
 
     /** Returns what {@link #saveMetadata} last made durable before this store was opened, or an empty array. */
     byte[] getRecoveredMetadata();

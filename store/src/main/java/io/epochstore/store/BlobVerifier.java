@@ -10,14 +10,13 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies copies on request. Requests take turns by chunk, so a large blob does not delay the others. */
 final class BlobVerifier {
-    /** Leaves most of the read pool to clients. */
-    private static final int MAX_RUNNING_COUNT = 4;
-
     private static final int MAX_CALLBACK_COUNT = 1 << 16;
 
     private static final class Request {
@@ -40,6 +39,8 @@ final class BlobVerifier {
 
     private final StoreContext context;
     private final LossDeclarations declarations;
+    private final Executor executor;
+    private final int maxRunningCount;
     private final Deque<Request> queue = new ArrayDeque<>();
 
     /** The latest request of each copy. Callers share it until it begins, so one blob is read once at a time. */
@@ -49,7 +50,9 @@ final class BlobVerifier {
     private int runningCount;
     private int callbackCount;
 
-    BlobVerifier(StoreContext context, LossDeclarations declarations) {
+    BlobVerifier(StoreContext context, LossDeclarations declarations, Executor executor, int maxRunningCount) {
+        this.executor = executor;
+        this.maxRunningCount = maxRunningCount;
         this.context = context;
         this.declarations = declarations;
     }
@@ -65,19 +68,31 @@ final class BlobVerifier {
     }
 
     void verifyBlob(Digest digest, boolean acceptsTags, Consumer<CopyState> callback) {
+        enqueueRequest(digest, acceptsTags, callback);
+        startReads();
+    }
+
+    /** As {@link #verifyBlob}, but lets the copies share tasks and reads. */
+    void verifyBlobs(List<Digest> digests, Function<Digest, Consumer<CopyState>> callbackByDigest) {
+        digests.forEach(digest -> enqueueRequest(digest, true, callbackByDigest.apply(digest)));
+        startReads();
+    }
+
+    private void enqueueRequest(Digest digest, boolean acceptsTags, Consumer<CopyState> callback) {
         Copy copy = context.index().findCopy(digest);
         if (copy == null || !copy.isMissing() || callbackCount >= MAX_CALLBACK_COUNT) {
-            verifyCopy(copy, acceptsTags, callback);
+            enqueueCopy(copy, acceptsTags, callback);
             return;
         }
         callbackCount++;
         rescanAction.accept(() -> {
             callbackCount--;
-            verifyCopy(context.index().findCopy(digest), acceptsTags, callback);
+            enqueueCopy(context.index().findCopy(digest), acceptsTags, callback);
+            startReads();
         });
     }
 
-    private void verifyCopy(@Nullable Copy copy, boolean acceptsTags, Consumer<CopyState> callback) {
+    private void enqueueCopy(@Nullable Copy copy, boolean acceptsTags, Consumer<CopyState> callback) {
         if (copy == null
                 || callbackCount >= MAX_CALLBACK_COUNT
                 || context.tasks().isClosing()) {
@@ -88,7 +103,6 @@ final class BlobVerifier {
         request.acceptsTags &= acceptsTags;
         request.callbacks.add(callback);
         callbackCount++;
-        startReads();
     }
 
     /** As {@link Verification#applyResult}, and exempts an intact copy from a declaration of its loss. */
@@ -118,7 +132,7 @@ final class BlobVerifier {
     }
 
     private void startReads() {
-        while (runningCount < MAX_RUNNING_COUNT && !queue.isEmpty()) {
+        while (runningCount < maxRunningCount && !queue.isEmpty()) {
             if (context.tasks().isClosing()) {
                 completeRequest(queue.removeFirst(), CopyState.PENDING);
             } else {
@@ -141,21 +155,17 @@ final class BlobVerifier {
         List<Verification> verifications =
                 batch.stream().map(this::getOrCreateVerification).toList();
         runningCount++;
-        context.tasks()
-                .submit(
-                        context.executors().read(),
-                        () -> Verification.verifyNextChunks(context.disk(), verifications),
-                        _ -> {
-                            for (int index = 0; index < batch.size(); index++) {
-                                if (verifications.get(index).isDone()) {
-                                    completeRequest(batch.get(index), applyResult(verifications.get(index)));
-                                } else {
-                                    queue.add(batch.get(index));
-                                }
-                            }
-                            runningCount--;
-                            startReads();
-                        });
+        context.tasks().submit(executor, () -> Verification.verifyNextChunks(context.disk(), verifications), _ -> {
+            for (int index = 0; index < batch.size(); index++) {
+                if (verifications.get(index).isDone()) {
+                    completeRequest(batch.get(index), applyResult(verifications.get(index)));
+                } else {
+                    queue.add(batch.get(index));
+                }
+            }
+            runningCount--;
+            startReads();
+        });
     }
 
     private Verification getOrCreateVerification(Request request) {

@@ -80,6 +80,10 @@ final class LossDeclarations {
         checkpointSaver.awaitSave(exemptionVersion, callback);
     }
 
+    boolean areExemptionsDurable() {
+        return checkpointSaver.isSaved(exemptionVersion);
+    }
+
     long getAppliedEpoch() {
         return appliedEpoch;
     }

@@ -3,18 +3,25 @@ package io.epochstore.store;
 import io.epochstore.core.Limits;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.index.BlobIndex;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.store.index.Partition;
 import io.epochstore.store.index.PartitionLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
-/** Verifies every copy, in the order of the digest logs, at a set rate. It sets and clears damage. */
+/** Verifies every copy, in the order of the digest logs, at a set rate. It sets and clears damage, and records its passes. */
 final class Scrubber {
     private static final long PASS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
     private static final long MAX_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A pass takes this part of the maximum age, which leaves the rest for downtime and growth. */
+    private static final double PASS_SHARE_OF_MAX_AGE = 0.5;
 
     /** The copies of {@code partition} up to {@code sequence} are verified in this pass, as are the partitions before it. */
     record Position(int partition, long sequence) {
@@ -23,6 +30,20 @@ final class Scrubber {
 
     private final StoreContext context;
     private final BlobVerifier verifier;
+    private final VerificationHistory history;
+
+    /** What the present step has read in part, or must read again. */
+    private List<Verification> unfinished = List.of();
+
+    /** The passes that end with the present step. */
+    private final List<VerificationHistory.Pass> endingPasses = new ArrayList<>();
+
+    /** The pass through {@link #partition}, once it has begun. */
+    private VerificationHistory.@Nullable Pass pass;
+
+    private long minBytesPerSecond;
+    private long maxBytesPerSecond;
+    private long maxAgeNanos;
     private long bytesPerSecond;
     private boolean isRunning;
     private int partition;
@@ -39,7 +60,8 @@ final class Scrubber {
     /** An earlier pass has hashed the copies below this sequence. Until then, a tag may be that of content that was wrong in memory. */
     private long hashedSequenceLimit;
 
-    Scrubber(StoreContext context, BlobVerifier verifier, Position position) {
+    Scrubber(StoreContext context, BlobVerifier verifier, VerificationHistory history, Position position) {
+        this.history = history;
         this.context = context;
         this.verifier = verifier;
         this.position = position;
@@ -78,20 +100,42 @@ final class Scrubber {
         return new StoreActivity.Scrub(verifiedBytes, passBytes, totalBytes);
     }
 
-    void setRate(long bytesPerSecond) {
-        this.bytesPerSecond = bytesPerSecond;
+    /** As {@link BlobStore#setScrubMaxAge}. */
+    void setMaxAge(long newMaxAgeNanos, long newMaxBytesPerSecond) {
+        maxAgeNanos = newMaxAgeNanos;
+        maxBytesPerSecond = newMaxBytesPerSecond;
+    }
+
+    boolean hasMaxAge() {
+        return maxAgeNanos > 0;
+    }
+
+    /** Adapts the rate to the stored data and the maximum age. */
+    void updateRate() {
+        bytesPerSecond = minBytesPerSecond;
+        if (hasMaxAge() && minBytesPerSecond > 0) {
+            BlobIndex.Totals totals = context.index().computeTotals();
+            long chargedBytes = totals.byteCount() + totals.blobCount() * Verification.MIN_CHARGE_BYTES;
+            long neededRate = (long) ((double) chargedBytes / (PASS_SHARE_OF_MAX_AGE * (double) maxAgeNanos / 1e9));
+            bytesPerSecond = Math.max(minBytesPerSecond, Math.min(neededRate, maxBytesPerSecond));
+        }
+    }
+
+    void setRate(long newBytesPerSecond) {
+        minBytesPerSecond = newBytesPerSecond;
+        updateRate();
         if (!isRunning) {
             isRunning = true;
             lastSaveNanos = context.loop().readNanos();
             if (partition == 0 && lastSequence == 0) {
                 passSequenceLimit = context.index().getSequenceLimit();
             }
-            runStep(List.of());
+            runStep();
         }
     }
 
     /** Verifies about one chunk's worth: the next chunk of an unfinished large blob, or the next few copies. */
-    private void runStep(List<Verification> unfinished) {
+    private void runStep() {
         if (bytesPerSecond <= 0 || context.tasks().isClosing()) {
             isRunning = false;
             return;
@@ -100,7 +144,8 @@ final class Scrubber {
         isBetweenPasses = verifications.isEmpty();
         if (isBetweenPasses) {
             position = Position.START;
-            context.loop().schedule(PASS_INTERVAL_NANOS, () -> runStep(List.of()));
+            recordProgress();
+            context.loop().schedule(PASS_INTERVAL_NANOS, this::runStep);
             return;
         }
         long startNanos = context.loop().readNanos();
@@ -112,7 +157,10 @@ final class Scrubber {
     }
 
     private void completeStep(List<Verification> verifications, long startNanos) {
-        verifications.stream().filter(Verification::isDone).forEach(verifier::applyResult);
+        unfinished = verifications.stream()
+                .map(this::findContinuation)
+                .filter(Objects::nonNull)
+                .toList();
         verifiedBytes += verifications.stream()
                 .mapToLong(verification ->
                         verification.copy.size() / Math.max(1, RecordFormat.countChunks(verification.copy.size())))
@@ -122,14 +170,39 @@ final class Scrubber {
                 .sum();
         long durationNanos = TimeUnit.SECONDS.toNanos(chargedBytes) / Math.max(1, bytesPerSecond);
         long delayNanos = Math.clamp(startNanos + durationNanos - context.loop().readNanos(), 0, MAX_DELAY_NANOS);
-        List<Verification> unfinished = verifications.stream()
-                .filter(verification -> !verification.isDone())
-                .toList();
-        position = unfinished.isEmpty() ? new Position(partition, lastSequence) : position;
+        if (unfinished.isEmpty()) {
+            position = new Position(partition, lastSequence);
+            recordProgress();
+        }
         if (context.loop().readNanos() - lastSaveNanos >= SAVE_INTERVAL_NANOS) {
             savePosition();
         }
-        context.loop().schedule(delayNanos, () -> runStep(unfinished));
+        context.loop().schedule(delayNanos, this::runStep);
+    }
+
+    /** Applies the result of {@code verification} if it has one. Returns what remains to be read of its blob, or null. */
+    private @Nullable Verification findContinuation(Verification verification) {
+        if (!verification.isDone()) {
+            return verification;
+        }
+        CopyState state = verifier.applyResult(verification);
+        // The copy has moved, or its file could not be opened.
+        Copy copy = state == null || state == CopyState.PENDING
+                ? context.index().findCopy(verification.copy.digest())
+                : null;
+        return copy == null ? null : createVerification(copy);
+    }
+
+    private Verification createVerification(Copy copy) {
+        return new Verification(context, copy, copy.sequence() < hashedSequenceLimit);
+    }
+
+    private void recordProgress() {
+        if (pass != null) {
+            pass.recordPosition(lastSequence);
+        }
+        endingPasses.forEach(VerificationHistory.Pass::recordCompletion);
+        endingPasses.clear();
     }
 
     /** Returns nothing at the end of a pass, and then starts the next. */
@@ -139,20 +212,27 @@ final class Scrubber {
         for (Partition next = context.index().findPartitionFrom(partition); next != null; ) {
             lastSequence = next.getId() == partition ? lastSequence : 0;
             partition = next.getId();
+            if (pass == null || pass.partition != partition) {
+                pass = lastSequence == 0
+                        ? history.beginPass(partition, 0)
+                        : history.resumePass(partition, lastSequence);
+            }
             PartitionLog log = next.getLog();
             for (int index = log.findIndexAfter(lastSequence); index < log.getLength(); index++) {
                 Copy copy = log.findCopyAt(index);
                 if (remainingBytes <= 0) {
                     return verifications;
                 } else if (copy != null) {
-                    verifications.add(new Verification(context, copy, copy.sequence() < hashedSequenceLimit));
+                    verifications.add(createVerification(copy));
                     lastSequence = log.getSequence(index);
                     remainingBytes -= Verification.getChargeBytes(copy);
                 }
             }
+            endingPasses.add(pass);
             next = context.index().findPartitionFrom(partition + 1);
         }
         if (verifications.isEmpty()) {
+            pass = null;
             partition = 0;
             lastSequence = 0;
             hashedSequenceLimit = passSequenceLimit;

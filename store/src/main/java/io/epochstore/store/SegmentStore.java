@@ -31,7 +31,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -43,6 +45,11 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentStore implements BlobStore {
     private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    /** Leaves most of the read pool to clients' reads. */
+    private static final int MAX_VERIFICATION_TASKS = 4;
+
+    static final int MAX_BULK_VERIFICATION_TASKS = 8;
+
     private final UUID storeId;
     private final StoreContext context;
     private final BlobIndex index;
@@ -53,6 +60,8 @@ public final class SegmentStore implements BlobStore {
     private final CommitQueue commits;
     private final FileHandles handles;
     private final BlobVerifier verifier;
+    private final BlobVerifier bulkVerifier;
+    private final VerificationHistory history;
     private final ReadWatchdog readWatchdog;
     private final BlobReader reader;
     private final DuplicateFilter duplicateFilter;
@@ -121,10 +130,13 @@ public final class SegmentStore implements BlobStore {
         });
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new FileHandles(context);
-        verifier = new BlobVerifier(context, declarations);
+        verifier = new BlobVerifier(context, declarations, executors.read(), MAX_VERIFICATION_TASKS);
+        bulkVerifier = new BlobVerifier(context, declarations, executors.verify(), MAX_BULK_VERIFICATION_TASKS);
+        history = new VerificationHistory(context);
         scrubber = new Scrubber(
                 context,
                 verifier,
+                history,
                 checkpoint == null
                         ? Scrubber.Position.START
                         : new Scrubber.Position(checkpoint.scrubPartition(), checkpoint.scrubSequence()));
@@ -134,6 +146,7 @@ public final class SegmentStore implements BlobStore {
         restorer = new RecordRestorer(context, commits, duplicateFilter, declarations);
         rescanner = new SegmentRescanner(context, restorer, recovered.unreadPages());
         verifier.setRescanAction(rescanner::awaitPass);
+        bulkVerifier.setRescanAction(rescanner::awaitPass);
         lockRecord = new LockRecord(context);
         reclaimer = new Reclaimer(context, commits, handles, checkpointSaver);
         boolean mayHaveUnreadClaims =
@@ -179,6 +192,7 @@ public final class SegmentStore implements BlobStore {
             commits.close();
             handles.evictAll();
             scrubber.savePosition();
+            history.saveProgress();
             checkpointSaver.requestSave();
             metadataSaver.requestSave();
             tasks.drain(callback);
@@ -226,6 +240,7 @@ public final class SegmentStore implements BlobStore {
     public void activate(long incarnation, int partitionBits) {
         index.activate(incarnation, partitionBits, commits.getNextSequence());
         declarations.recordActivation(incarnation);
+        history.restartSampling();
         checkpointSaver.setSuspended(false);
         isActive = true;
         restorer.enableWrites();
@@ -348,23 +363,55 @@ public final class SegmentStore implements BlobStore {
 
     @Override
     public void verifyBlob(Digest digest, Consumer<CopyState> callback) {
-        verifyCopy(digest, true, callback);
+        verifier.verifyBlob(digest, true, createVerificationHandler(digest, callback));
     }
 
     @Override
     public void verifyBlobByDigest(Digest digest, Consumer<CopyState> callback) {
-        verifyCopy(digest, false, callback);
+        verifier.verifyBlob(digest, false, createVerificationHandler(digest, callback));
     }
 
-    private void verifyCopy(Digest digest, boolean acceptsTags, Consumer<CopyState> callback) {
-        verifier.verifyBlob(digest, acceptsTags, state -> {
+    @Override
+    public void verifyBlobs(List<Digest> digests, BiConsumer<Digest, CopyState> callback) {
+        bulkVerifier.verifyBlobs(
+                digests, digest -> createVerificationHandler(digest, state -> callback.accept(digest, state)));
+    }
+
+    @Override
+    public VerificationScan createVerificationScan(IntConsumer completionListener) {
+        return new VerificationScan(index, history, completionListener);
+    }
+
+    @Override
+    public boolean isVerifiedWithin(Digest digest, long maxAgeNanos) {
+        Copy copy = maxAgeNanos == 0 ? null : index.findCopy(digest);
+        // Only a read exempts a copy from a declaration of its loss.
+        return copy != null
+                && !index.isDamaged(copy)
+                && !isDeclaredLost(digest)
+                && declarations.areExemptionsDurable()
+                && history.isVerifiedWithin(copy, maxAgeNanos);
+    }
+
+    @Override
+    public boolean isVerifiedWithin(int partition, long maxAgeNanos) {
+        return history.isVerifiedWithin(partition, maxAgeNanos);
+    }
+
+    @Override
+    public void setReferenceTime(long referenceMillis) {
+        history.setReferenceTime(referenceMillis);
+    }
+
+    private Consumer<CopyState> createVerificationHandler(Digest digest, Consumer<CopyState> callback) {
+        return state -> {
             if (state == CopyState.DURABLE) {
                 declarations.awaitExemptions(
                         result -> callback.accept(result == WriteResult.OK ? getCopyState(digest) : CopyState.PENDING));
             } else {
                 callback.accept(state == CopyState.ABSENT ? getCopyState(digest) : state);
             }
-        });
+        };
     }
 
     @Override
@@ -513,6 +560,11 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public void setScrubMaxAge(long maxAgeNanos, long maxBytesPerSecond) {
+        scrubber.setMaxAge(maxAgeNanos, maxBytesPerSecond);
+    }
+
+    @Override
     public byte[] getRecoveredMetadata() {
         return recoveredMetadata;
     }
@@ -597,6 +649,10 @@ public final class SegmentStore implements BlobStore {
     private void scheduleMaintenance() {
         context.loop().schedule(MAINTENANCE_INTERVAL_NANOS, () -> {
             if (!context.tasks().isClosing()) {
+                if (isActive) {
+                    history.poll(scrubber.hasMaxAge());
+                }
+                scrubber.updateRate();
                 checkpointSaver.requestSave();
                 metadataSaver.requestSave();
                 context.space().setIndexUsage((double) index.getMemoryBytes() / (double) indexLimitBytes);

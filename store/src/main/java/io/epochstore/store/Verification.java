@@ -6,12 +6,15 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.store.format.ChunkTag;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.format.RecordType;
 import io.epochstore.store.format.TagKey;
 import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -24,14 +27,26 @@ import org.jspecify.annotations.Nullable;
  */
 final class Verification {
     /** A small blob costs a seek, so it is charged as this many bytes. */
-    private static final int MIN_CHARGE_BYTES = 16 << 10;
+    static final int MIN_CHARGE_BYTES = 16 << 10;
+
+    /** Reading this many bytes between two records costs less than a second request. */
+    private static final int MAX_GAP_BYTES = 16 << 10;
+
+    private static final int TAGS_PER_READ = 256;
 
     final Copy copy;
 
     private final StoreContext context;
-    private final MessageDigest hasher = Digest.createHasher();
     private final boolean wasDamaged;
     private int chunkIndex;
+
+    /** Created for a copy with several chunks, once its digest decides. */
+    private @Nullable MessageDigest hasher;
+
+    /** The stored tags of a large blob, from that of {@link #firstTagIndex}. */
+    private List<ChunkTag> tags = List.of();
+
+    private int firstTagIndex;
 
     /** Null once the digest decides. Only that can clear damage, which it may have found in spite of the tags. */
     private @Nullable TagKey tagKey;
@@ -60,7 +75,7 @@ final class Verification {
         return result != null;
     }
 
-    /** Verifies the next chunk of each copy, opening each file once. Blocks, and returns {@code verifications}. */
+    /** Verifies the next chunk of each copy, in the order of each file, and adjacent records with one read. Blocks, and returns {@code verifications}. */
     static List<Verification> verifyNextChunks(Disk disk, List<Verification> verifications) {
         verifications.stream()
                 .collect(Collectors.groupingBy(
@@ -68,7 +83,7 @@ final class Verification {
                 .forEach((fileName, fileVerifications) -> {
                     try (DiskFile file = disk.openFile(fileName)) {
                         file.bypassCache();
-                        fileVerifications.forEach(verification -> verification.verifyNextChunk(file));
+                        verifyRecords(file, fileVerifications);
                     } catch (IOException e) {
                         fileVerifications.forEach(verification -> verification.recordFailure(e));
                     }
@@ -97,29 +112,97 @@ final class Verification {
         return Objects.requireNonNull(result);
     }
 
-    private void verifyNextChunk(DiskFile file) {
-        try {
-            RecordFormat.Content chunk = context.format().readChunk(file, copy, chunkIndex);
-            if (chunk == null || tagKey == null || !tryAcceptTag(file, chunk)) {
-                acceptChunk(chunk);
+    private static void verifyRecords(DiskFile file, List<Verification> verifications) {
+        List<Verification> sorted = verifications.stream()
+                .sorted(Comparator.comparingLong(Verification::getRecordStart))
+                .toList();
+        for (int first = 0, end; first < sorted.size(); first = end) {
+            long start = sorted.get(first).getRecordStart();
+            for (end = first + 1; end < sorted.size(); end++) {
+                long gapBytes =
+                        sorted.get(end).getRecordStart() - sorted.get(end - 1).getRecordEnd();
+                if (gapBytes < 0
+                        || gapBytes > MAX_GAP_BYTES
+                        || sorted.get(end).getRecordEnd() - start > DiskFile.MAX_LENT_BYTES) {
+                    break;
+                }
             }
-        } catch (IOException e) {
-            recordFailure(e);
+            verifyAdjacentRecords(file, sorted.subList(first, end));
         }
     }
 
+    private static void verifyAdjacentRecords(DiskFile file, List<Verification> verifications) {
+        long start = verifications.getFirst().getRecordStart();
+        try {
+            file.lendBytes(start, (int) (verifications.getLast().getRecordEnd() - start), bytes -> {
+                for (Verification verification : verifications) {
+                    verification.verifyRecord(file, bytes, (int) (verification.getRecordStart() - start));
+                }
+            });
+        } catch (IOException e) {
+            if (verifications.size() == 1) {
+                verifications.getFirst().recordFailure(e);
+            } else {
+                // An unreadable page concerns only the records in it.
+                verifications.forEach(verification -> verifyAdjacentRecords(file, List.of(verification)));
+            }
+        }
+    }
+
+    private long getRecordStart() {
+        return copy.offset() + RecordFormat.getChunkPosition(chunkIndex);
+    }
+
+    private long getRecordEnd() {
+        return getRecordStart() + copy.type().getHeaderBytes() + RecordFormat.getChunkLength(copy.size(), chunkIndex);
+    }
+
+    private boolean isAtLastChunk() {
+        return chunkIndex == RecordFormat.countChunks(copy.size()) - 1;
+    }
+
+    /** Verifies the record of the next chunk, which is at {@code offset} of {@code bytes}. */
+    private void verifyRecord(DiskFile file, Payload bytes, int offset) {
+        int headerBytes = copy.type().getHeaderBytes();
+        RecordFormat.Header header = context.format()
+                .parseChunkHeader(
+                        copy, chunkIndex, bytes.slice(offset, headerBytes).toArray());
+        Payload content = bytes.slice(offset + headerBytes, RecordFormat.getChunkLength(copy.size(), chunkIndex));
+        // Reads rely on the checksum, so a copy that fails it is of no use even if it matches its tag.
+        if (header == null || header.contentChecksum() != content.computeChecksum()) {
+            result = CopyState.DAMAGED;
+        } else if (tagKey == null || !tryAcceptTag(findStoredTag(file, header), tagKey, content)) {
+            hashChunk(content);
+        }
+    }
+
+    private @Nullable ChunkTag findStoredTag(DiskFile file, RecordFormat.Header header) {
+        if (header.type() != RecordType.TAGGED_CHUNK) {
+            return header.tag();
+        }
+        if (chunkIndex >= firstTagIndex + tags.size()) {
+            firstTagIndex = chunkIndex;
+            tags = ChunkTag.loadTags(
+                    file,
+                    copy,
+                    chunkIndex,
+                    Math.min(TAGS_PER_READ, RecordFormat.countChunks(copy.size()) - chunkIndex));
+        }
+        return tags.isEmpty() ? null : tags.get(chunkIndex - firstTagIndex);
+    }
+
     /** Returns false if the comparison with the digest begins, and does so with this chunk. */
-    private boolean tryAcceptTag(DiskFile file, RecordFormat.Content chunk) {
-        if (!new ChunkRecord(copy, chunkIndex, chunk.header(), new Payload(chunk.bytes())).matchesTag(file, tagKey)) {
+    private boolean tryAcceptTag(@Nullable ChunkTag storedTag, TagKey key, Payload content) {
+        if (storedTag == null || !storedTag.equals(key.computeTag(copy.digest(), chunkIndex, content))) {
             boolean mustRestart = chunkIndex > 0;
             tagKey = null;
             chunkIndex = 0;
             return mustRestart;
         }
-        if (chunkIndex < RecordFormat.countChunks(copy.size()) - 1) {
-            chunkIndex++;
-        } else {
+        if (isAtLastChunk()) {
             result = CopyState.DURABLE;
+        } else {
+            chunkIndex++;
         }
         return true;
     }
@@ -129,18 +212,25 @@ final class Verification {
         result = failure instanceof DescriptorLimitException ? CopyState.PENDING : CopyState.DAMAGED;
     }
 
-    private void acceptChunk(RecordFormat.@Nullable Content chunk) {
-        if (chunk == null) {
-            result = CopyState.DAMAGED;
-        } else if (isRetryingChunk) {
+    private void hashChunk(Payload content) {
+        if (isRetryingChunk) {
             isRetryingChunk = false;
             chunkIndex = 0;
-        } else if (chunkIndex < RecordFormat.countChunks(copy.size()) - 1) {
-            hasher.update(chunk.bytes());
-            chunkIndex++;
+        } else if (copy.size() <= Limits.CHUNK_BYTES) {
+            compareDigest(Digest.compute(content));
         } else {
-            boolean isIntact = Digest.fromBytes(hasher.digest(chunk.bytes())).equals(copy.digest());
-            result = isIntact ? CopyState.DURABLE : CopyState.DAMAGED;
+            MessageDigest blobHasher = hasher == null ? Digest.createBulkHasher() : hasher;
+            hasher = blobHasher;
+            content.forEachPart(blobHasher::update);
+            if (isAtLastChunk()) {
+                compareDigest(Digest.fromBytes(blobHasher.digest()));
+            } else {
+                chunkIndex++;
+            }
         }
+    }
+
+    private void compareDigest(Digest digest) {
+        result = digest.equals(copy.digest()) ? CopyState.DURABLE : CopyState.DAMAGED;
     }
 }

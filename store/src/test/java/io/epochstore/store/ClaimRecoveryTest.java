@@ -139,7 +139,7 @@ final class ClaimRecoveryTest {
     /** Ends 0.1 s after the store's periodic work. */
     private void restartWithHeldTasks() {
         fixture.executorFactory =
-                executor -> new StoreExecutors(executor, executor, executor, executor, heldTasks::add);
+                executor -> new StoreExecutors(executor, executor, executor, executor, executor, heldTasks::add);
         fixture.restart();
         runTasks(Duration.ofMillis(2100));
     }

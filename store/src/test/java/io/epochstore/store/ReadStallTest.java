@@ -84,8 +84,8 @@ final class ReadStallTest {
     /** The restart closes the segment, so no read is served on the loop. */
     private void submitReads(int size, int readCount) {
         TestBlob blob = fixture.storeBlob(size);
-        fixture.executorFactory =
-                executor -> new StoreExecutors(executor, readTasks::add, bulkReadTasks::add, executor, executor);
+        fixture.executorFactory = executor ->
+                new StoreExecutors(executor, readTasks::add, executor, bulkReadTasks::add, executor, executor);
         fixture.restart();
         for (int index = 0; index < readCount; index++) {
             fixture.store.readBlob(blob.digest(), 0, size, _ -> {});

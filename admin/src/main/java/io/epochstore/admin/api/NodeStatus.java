@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param safeToStop whether the process may be stopped now (P8); withdrawn if that stops being true
  * @param retiring whether an active operation retires it
  * @param maintenanceLimitSeconds how long its maintenance may last before its data is copied again; null outside a maintenance
+ * @param verificationMaxAge how old its peers' verifications may be, such as {@code 14d}; null outside a maintenance
  * @param reachable false while all recent pings of its RPC port have failed
  * @param lastHeartbeatEpoch null, as is the age, if this member has had no heartbeat from the node
  * @param partitionCount the partitions whose current set contains the node
@@ -42,6 +43,7 @@ public record NodeStatus(
         boolean safeToStop,
         boolean retiring,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long maintenanceLimitSeconds,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String verificationMaxAge,
         boolean diskHealthy,
         boolean reachable,
         boolean full,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param retention such as {@code 14d}, or {@code none}
  * @param quota such as {@code 2TiB}, or {@code none}
  * @param generation for {@link OperationType#SWEEP}, the lowest that stays
+ * @param verificationMaxAge for {@link OperationType#MAINTENANCE}, replaces {@code verification_max_age} for these nodes
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record OperationRequest(
@@ -34,7 +35,8 @@ public record OperationRequest(
         @Nullable Long namespaceId,
         @Nullable String retention,
         @Nullable String quota,
-        @Nullable Long generation) {
+        @Nullable Long generation,
+        @Nullable String verificationMaxAge) {
     public static OperationRequest of(OperationType type, List<String> nodes) {
         return of(type, nodes, null, null);
     }
@@ -42,7 +44,7 @@ public record OperationRequest(
     public static OperationRequest of(
             OperationType type, List<String> nodes, @Nullable List<String> digests, @Nullable String duration) {
         return new OperationRequest(
-                type.getKey(), nodes, digests, null, null, false, null, duration, null, null, null, null, null);
+                type.getKey(), nodes, digests, null, null, false, null, duration, null, null, null, null, null, null);
     }
 
     public static OperationRequest ofNamespace(OperationType type, String namespace) {
@@ -68,6 +70,7 @@ public record OperationRequest(
                 namespaceId,
                 retention,
                 quota,
+                null,
                 null);
     }
 
@@ -85,7 +88,8 @@ public record OperationRequest(
                 null,
                 null,
                 null,
-                generation);
+                generation,
+                null);
     }
 
     public static OperationRequest ofPurge(List<Digest> digests) {
@@ -119,6 +123,25 @@ public record OperationRequest(
                 namespaceId,
                 retention,
                 quota,
-                generation);
+                generation,
+                verificationMaxAge);
+    }
+
+    public OperationRequest withVerificationMaxAge(@Nullable String maxAge) {
+        return new OperationRequest(
+                type,
+                nodes,
+                digests,
+                operator,
+                reason,
+                dryRun,
+                expectedEpoch,
+                duration,
+                namespace,
+                namespaceId,
+                retention,
+                quota,
+                generation,
+                maxAge);
     }
 }

@@ -60,6 +60,9 @@ public final class NodeCommand {
         @Nullable
         String duration;
 
+        /** An option of {@code maintenance} alone. */
+        VerificationOption verification = new VerificationOption();
+
         /** An option of {@code resume} alone. */
         boolean isMaintenanceOnly;
     }
@@ -102,7 +105,9 @@ public final class NodeCommand {
                             paramLabel = "DURATION",
                             description = "Copy their data again only after this time. Default: maintenance_timeout.")
                     @Nullable
-                    Duration duration) {
+                    Duration duration,
+            @Mixin VerificationOption verification) {
+        options.verification = verification;
         options.duration = duration == null ? null : Unit.DURATION.formatValue(duration.toNanos());
         runOperation(OperationType.MAINTENANCE, options, List.of());
     }
@@ -172,8 +177,8 @@ public final class NodeCommand {
                 return;
             }
             var request = options.change.completeRequest(
-                    OperationRequest.of(
-                            type, names, digests.stream().map(Digest::toString).toList(), options.duration),
+                    options.verification.completeRequest(OperationRequest.of(
+                            type, names, digests.stream().map(Digest::toString).toList(), options.duration)),
                     options.isDryRun);
             AdminResponse<OperationStatus> response = client.sendRequest(AdminRoute.SUBMIT_OPERATION, request);
             if (options.isDryRun) {

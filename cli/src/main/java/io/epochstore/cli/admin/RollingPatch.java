@@ -42,6 +42,9 @@ final class RollingPatch {
     @Mixin
     final OperationWaiter waiter = new OperationWaiter();
 
+    @Mixin
+    final VerificationOption verification = new VerificationOption();
+
     @Option(
             names = "--command",
             paramLabel = "SCRIPT",
@@ -95,7 +98,8 @@ final class RollingPatch {
         while (!remainingTargets.isEmpty()) {
             List<PatchTarget> batch = selectBatch(client, remainingTargets, members);
             List<String> names = PatchTarget.listActiveNames(batch);
-            client.previewOperation(OperationRequest.of(OperationType.MAINTENANCE, names));
+            client.previewOperation(
+                    verification.completeRequest(OperationRequest.of(OperationType.MAINTENANCE, names)));
             batches.add(names);
             remainingTargets.removeAll(batch);
         }
@@ -387,8 +391,9 @@ final class RollingPatch {
 
     /** Returns the operation's ID. */
     private long requestMaintenance(AdminClient client, List<String> names) {
-        return client.submitOperation(
-                        OperationRequest.of(OperationType.MAINTENANCE, names).withReason(reason))
+        return client.submitOperation(verification
+                        .completeRequest(OperationRequest.of(OperationType.MAINTENANCE, names))
+                        .withReason(reason))
                 .id();
     }
 

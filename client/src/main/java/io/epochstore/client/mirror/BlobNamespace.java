@@ -45,7 +45,7 @@ public final class BlobNamespace implements BlobCollection {
     public List<ListedBlob> findMissing(List<ListedBlob> blobs, boolean shouldVerify) {
         List<Digest> digests = blobs.stream().map(ListedBlob::digest).toList();
         Set<Digest> missingDigests =
-                new HashSet<>(client.findMissing(digests, shouldVerify ? Evidence.CONTENT : Evidence.INDEX)
+                new HashSet<>(client.findMissing(digests, shouldVerify ? Evidence.CONTENT_ALWAYS : Evidence.INDEX)
                         .missing());
         return blobs.stream()
                 .filter(blob -> missingDigests.contains(blob.digest()))

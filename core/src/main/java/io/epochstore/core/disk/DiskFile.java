@@ -7,10 +7,14 @@ import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An open file of a {@link Disk}. Only {@link #tryReadCached} and {@link #isDeleted} are safe on an event loop. */
 public interface DiskFile extends PositionalReader, Closeable {
+    /** The limit of {@link #lendBytes}. */
+    int MAX_LENT_BYTES = 3 << 19;
+
     long getSize() throws IOException;
 
     /** Returns whether the file is known to have no name anymore. It then stays usable, but only until it is closed. */
@@ -20,6 +24,16 @@ public interface DiskFile extends PositionalReader, Closeable {
     default boolean isCached(long position, int length) {
         // A direct write leaves only its two ends in the cache.
         return tryReadCached(position + length / 2, new byte[1]);
+    }
+
+    /**
+     * As {@link #read}, for up to {@link #MAX_LENT_BYTES}, but lends them to {@code reader} in a buffer that is reused afterwards. It
+     * must not retain the payload.
+     */
+    default void lendBytes(long position, int length, Consumer<Payload> reader) throws IOException {
+        byte[] bytes = new byte[length];
+        read(position, bytes);
+        reader.accept(new Payload(bytes));
     }
 
     /** As {@link #readToBuffer}, but returns null if that would wait for the device or fail. */

@@ -6,6 +6,7 @@ import io.epochstore.core.codec.Since;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
+import io.epochstore.core.settings.Unit;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.Collection;
 import java.util.List;
@@ -181,7 +182,7 @@ public record ClusterMap(
 
     /** Whether {@code node} is safe to stop only once its peers have verified their copies (P8). */
     public boolean awaitsVerification(NodeInfo node) {
-        return node.state().isMaintenance() && isVerificationEnabled();
+        return node.state().isMaintenance() && getVerificationMaxAgeNanos(node) != Unit.UNLIMITED;
     }
 
     /**
@@ -191,7 +192,7 @@ public record ClusterMap(
     public boolean needsIntactCopies(NodeInfo node) {
         return (node.state() == NodeState.DRAINING || node.state() == NodeState.DRAINED)
                 && !node.isLossDeclared()
-                && isVerificationEnabled();
+                && getVerificationMaxAgeNanos(node) != Unit.UNLIMITED;
     }
 
     /** Whether the partition's nodes verify their copies because a drained former holder has fewer than 3 others (P8). */
@@ -202,8 +203,15 @@ public record ClusterMap(
                         < ReplicaSet.SIZE;
     }
 
-    private boolean isVerificationEnabled() {
-        return settings.getValue(Setting.MAINTENANCE_VERIFICATION) != 0;
+    /** Returns how much older than the request to stop {@code node} its peers' verifications may be (P8). */
+    public long getVerificationMaxAgeNanos(NodeInfo node) {
+        return Objects.requireNonNullElse(
+                node.verificationMaxAgeNanos(), settings.getValue(Setting.VERIFICATION_MAX_AGE));
+    }
+
+    /** Returns how old a verification may be for a release (P10) or an existence check. Before version 4, they accept none. */
+    public long getVerificationMaxAgeNanos() {
+        return hasVersion4Rules() ? settings.getValue(Setting.VERIFICATION_MAX_AGE) : 0;
     }
 
     /** Whether an operator has declared a member of {@code set} lost. */

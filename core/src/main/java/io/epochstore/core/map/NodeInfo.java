@@ -3,6 +3,7 @@ package io.epochstore.core.map;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.runtime.Endpoint;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A storage node in the cluster map.
@@ -16,6 +17,7 @@ import java.util.UUID;
  * @param isLossDeclared whether it is {@code FAILED}, and an operator has accepted the loss of its copies (P5)
  * @param isRetiring whether it is to release the partitions that it has been drained of (P10)
  * @param isFull whether it accepts no more data, so that substitutes take its writes
+ * @param verificationMaxAgeNanos unless null, replaces {@code verification_max_age} for the maintenance that it is in
  */
 public record NodeInfo(
         int id,
@@ -29,7 +31,8 @@ public record NodeInfo(
         @Since(2) long lossEpoch,
         @Since(2) boolean isLossDeclared,
         @Since(2) boolean isRetiring,
-        @Since(2) boolean isFull) {
+        @Since(2) boolean isFull,
+        @Since(4) @Nullable Long verificationMaxAgeNanos) {
 
     /** Creates a node that has lost nothing, and is neither retiring nor full. */
     public NodeInfo(
@@ -53,7 +56,8 @@ public record NodeInfo(
                 0,
                 false,
                 false,
-                false);
+                false,
+                null);
     }
 
     public String name() {
@@ -119,10 +123,15 @@ public record NodeInfo(
                 lossEpoch,
                 isLossDeclared,
                 isRetiring,
-                isFull);
+                isFull,
+                verificationMaxAgeNanos);
     }
 
     public NodeInfo withState(NodeState newState, long newStopRequestEpoch) {
+        return withState(newState, newStopRequestEpoch, newState.isMaintenance() ? verificationMaxAgeNanos : null);
+    }
+
+    public NodeInfo withState(NodeState newState, long newStopRequestEpoch, @Nullable Long newVerificationMaxAgeNanos) {
         return new NodeInfo(
                 id,
                 profile,
@@ -135,7 +144,8 @@ public record NodeInfo(
                 lossEpoch,
                 isLossDeclared,
                 isRetiring,
-                isFull);
+                isFull,
+                newVerificationMaxAgeNanos);
     }
 
     public NodeInfo withHealth(NodeHealth newHealth) {
@@ -151,7 +161,8 @@ public record NodeInfo(
                 lossEpoch,
                 isLossDeclared,
                 isRetiring,
-                isFull);
+                isFull,
+                verificationMaxAgeNanos);
     }
 
     public NodeInfo withLoss(long newLossEpoch, boolean newIsLossDeclared) {
@@ -167,7 +178,8 @@ public record NodeInfo(
                 newLossEpoch,
                 newIsLossDeclared,
                 isRetiring,
-                isFull);
+                isFull,
+                verificationMaxAgeNanos);
     }
 
     public NodeInfo withRetiring(boolean newIsRetiring) {
@@ -183,7 +195,8 @@ public record NodeInfo(
                 lossEpoch,
                 isLossDeclared,
                 newIsRetiring,
-                isFull);
+                isFull,
+                verificationMaxAgeNanos);
     }
 
     public NodeInfo withFull(boolean newIsFull) {
@@ -199,6 +212,7 @@ public record NodeInfo(
                 lossEpoch,
                 isLossDeclared,
                 isRetiring,
-                newIsFull);
+                newIsFull,
+                verificationMaxAgeNanos);
     }
 }

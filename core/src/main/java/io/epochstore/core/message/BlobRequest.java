@@ -212,6 +212,7 @@ public sealed interface BlobRequest extends Request {
      *     is {@link Holding#HELD}, and the client verifies it with a {@link Commit}
      * @param isLeaseOptional whether a verified copy counts without the epoch lease. A node that lacks it would refuse the commit, and so
      *     reads copies of any size
+     * @param acceptsEarlierVerification whether a verification or write within {@code verification_max_age} replaces the read
      */
     @Tag(15)
     record CheckDigests(
@@ -219,8 +220,14 @@ public sealed interface BlobRequest extends Request {
             @Since(value = 4, isEssential = true) long namespaceId,
             List<Digest> digests,
             boolean shouldVerify,
-            @Since(3) boolean isLeaseOptional)
+            @Since(3) boolean isLeaseOptional,
+            @Since(4) boolean acceptsEarlierVerification)
             implements BlobRequest, InNamespace, Relayable {
+
+        public CheckDigests(
+                long epoch, long namespaceId, List<Digest> digests, boolean shouldVerify, boolean isLeaseOptional) {
+            this(epoch, namespaceId, digests, shouldVerify, isLeaseOptional, false);
+        }
 
         public CheckDigests(long epoch, List<Digest> digests, boolean shouldVerify, boolean isLeaseOptional) {
             this(epoch, Claim.DEFAULT_NAMESPACE_ID, digests, shouldVerify, isLeaseOptional);

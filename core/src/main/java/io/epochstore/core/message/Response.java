@@ -296,9 +296,15 @@ public sealed interface Response {
      * A member's answer to a heartbeat.
      *
      * @param repairBytesPerSecond the node's share of the repair budgets; meaningful only from the leader
+     * @param wallClockMillis the member's time, with which the node checks its own before it accepts an earlier verification
      */
     @Tag(31)
-    record HeartbeatAck(long epoch, boolean isLeader, long membershipVersion, long repairBytesPerSecond)
+    record HeartbeatAck(
+            long epoch,
+            boolean isLeader,
+            long membershipVersion,
+            long repairBytesPerSecond,
+            @Since(4) long wallClockMillis)
             implements Response {}
 
     /**

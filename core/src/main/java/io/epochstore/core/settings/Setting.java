@@ -11,12 +11,15 @@ public enum Setting {
     DOWN_TIMEOUT(Unit.DURATION, "10s", "Silence after which a corroborated suspect becomes DOWN."),
     REPAIR_DELAY(Unit.DURATION, "10m", "Time after which a DOWN node becomes FAILED and its data is copied again."),
     MAINTENANCE_TIMEOUT(Unit.DURATION, "1h", "Time after which the data of a node in maintenance is copied again."),
-    /** Costs each maintenance a read of twice the nodes' data. See {@code journal/bugs/safe-to-stop-with-one-corrupt-copy.md}. */
-    @Since(3)
-    MAINTENANCE_VERIFICATION(
-            Unit.COUNT,
-            "1",
-            "Whether peers verify their copies before a node is safe to stop; with 0, unknown damage counts as a copy."),
+    /**
+     * With an age such as 14d, a maintenance, a release and an existence check read almost nothing. It is 0 by default, since damage
+     * that is newer than the age counts as a copy. Set it where a node holds terabytes. See {@code journal/verification-age.md}.
+     */
+    @Since(4)
+    VERIFICATION_MAX_AGE(
+            Unit.AGE,
+            "0s",
+            "A maintenance, release or existence check does not read a copy that was verified or written within this time."),
     MAJORITY_PROBE_RATE(Unit.COUNT, "40000", "The majority probes per second that one ledger member is to answer."),
     REPAIR_NODE_RATE(Unit.BYTES, "1GiB", "The most bytes per second that one node fetches for repair and backfill."),
     REPAIR_CLUSTER_RATE(Unit.BYTES, "100GiB", "The most bytes per second that all nodes together fetch."),
@@ -47,6 +50,9 @@ public enum Setting {
     /** The key of a setting that release 0.4.0 has removed. See {@code journal/bugs/frozen-replicas-use-write-lease.md}. */
     static final String LEASE_TIME_KEY = "lease_time";
 
+    /** The key of the switch that {@link #VERIFICATION_MAX_AGE} replaces. A log of cluster version 3 has only this one. */
+    static final String MAINTENANCE_VERIFICATION_KEY = "maintenance_verification";
+
     private final Unit unit;
     private final long defaultValue;
     private final String description;
@@ -68,8 +74,16 @@ public enum Setting {
             throw new IllegalArgumentException(
                     "the setting lease_time was removed in release 0.4.0, since it could lose a confirmed write; omit it");
         }
+        if (isMaintenanceVerificationKey(key)) {
+            throw new IllegalArgumentException(
+                    "the setting maintenance_verification was replaced in release 0.4.0; use verification_max_age=unlimited for 0, and verification_max_age=0 for 1");
+        }
         throw new IllegalArgumentException("unknown setting '%s', expected one of %s"
                 .formatted(key, Arrays.stream(values()).map(Setting::getKey).toList()));
+    }
+
+    static boolean isMaintenanceVerificationKey(String key) {
+        return MAINTENANCE_VERIFICATION_KEY.equalsIgnoreCase(key.strip());
     }
 
     static boolean isLeaseTimeKey(String key) {

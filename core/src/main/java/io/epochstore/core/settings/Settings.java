@@ -1,6 +1,8 @@
 package io.epochstore.core.settings;
 
+import io.epochstore.core.codec.VersionException;
 import java.util.Collections;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -8,9 +10,33 @@ import java.util.TreeMap;
 public record Settings(NavigableMap<String, Long> overrides) {
     public static final Settings DEFAULTS = new Settings(Collections.emptyNavigableMap());
 
+    private static final int MAINTENANCE_VERIFICATION_VERSION = 3;
+
     /** Returns the value in nanoseconds, bytes or as a count. */
     public long getValue(Setting setting) {
-        return overrides.getOrDefault(setting.getKey(), setting.getDefaultValue());
+        boolean isUnlimitedByDefault = setting == Setting.VERIFICATION_MAX_AGE
+                && overrides.getOrDefault(Setting.MAINTENANCE_VERIFICATION_KEY, 1L) == 0;
+        return overrides.getOrDefault(
+                setting.getKey(), isUnlimitedByDefault ? Unit.UNLIMITED : setting.getDefaultValue());
+    }
+
+    /**
+     * Returns an operator's {@code values} as a log of {@code clusterVersion} has them. In version 3, {@code
+     * maintenance_verification} stands for the {@code verification_max_age} of 0 or {@code unlimited}, which an upgrade may need.
+     */
+    public static NavigableMap<String, String> toLoggedValues(Map<String, String> values, int clusterVersion) {
+        NavigableMap<String, String> loggedValues = new TreeMap<>();
+        values.forEach((key, text) -> {
+            boolean isAge = Setting.parseKey(key) == Setting.VERIFICATION_MAX_AGE;
+            long ageNanos =
+                    isAge && clusterVersion == MAINTENANCE_VERIFICATION_VERSION ? Unit.AGE.parseValue(text) : -1;
+            if (ageNanos == 0 || ageNanos == Unit.UNLIMITED) {
+                loggedValues.put(Setting.MAINTENANCE_VERIFICATION_KEY, ageNanos == 0 ? "1" : "0");
+            } else {
+                loggedValues.put(key, text);
+            }
+        });
+        return loggedValues;
     }
 
     /** Returns these settings with one changed, or throws {@link IllegalArgumentException}. */
@@ -26,6 +52,13 @@ public record Settings(NavigableMap<String, Long> overrides) {
     public Settings withLoggedValue(String key, String text, int clusterVersion) {
         if (Setting.isLeaseTimeKey(key)) {
             return withOverride(Setting.LEASE_TIME_KEY, Unit.DURATION.parseValue(text));
+        }
+        if (Setting.isMaintenanceVerificationKey(key)) {
+            if (clusterVersion < MAINTENANCE_VERIFICATION_VERSION) {
+                throw new VersionException(
+                        Setting.MAINTENANCE_VERIFICATION_KEY, MAINTENANCE_VERIFICATION_VERSION, clusterVersion);
+            }
+            return withOverride(Setting.MAINTENANCE_VERIFICATION_KEY, Unit.COUNT.parseValue(text));
         }
         Setting.parseKey(key).checkAvailable(clusterVersion);
         return withValue(key, text);

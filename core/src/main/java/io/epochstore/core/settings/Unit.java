@@ -10,8 +10,15 @@ import java.util.regex.Pattern;
 public enum Unit {
     /** In nanoseconds. */
     DURATION("10s"),
+    /** A {@link #DURATION}, or {@code unlimited}. */
+    AGE("14d, 0 or unlimited"),
     BYTES("64MiB"),
     COUNT("10");
+
+    /** The value of the {@link #AGE} {@code unlimited}. */
+    public static final long UNLIMITED = Long.MAX_VALUE;
+
+    private static final String UNLIMITED_TEXT = "unlimited";
 
     private record Suffix(String text, long factor) {}
 
@@ -25,6 +32,9 @@ public enum Unit {
 
     /** Returns the value in the base unit, or throws {@link IllegalArgumentException}. */
     public long parseValue(String text) {
+        if (this == AGE && text.strip().equalsIgnoreCase(UNLIMITED_TEXT)) {
+            return UNLIMITED;
+        }
         Matcher matcher = SYNTAX.matcher(text.strip());
         if (matcher.matches()) {
             BigDecimal number = new BigDecimal(matcher.group(1));
@@ -44,7 +54,10 @@ public enum Unit {
     /** Formats {@code value} exactly, with the largest suffix that divides it. */
     public String formatValue(long value) {
         if (value == 0) {
-            return this == DURATION ? "0s" : "0";
+            return this == DURATION || this == AGE ? "0s" : "0";
+        }
+        if (this == AGE && value == UNLIMITED) {
+            return UNLIMITED_TEXT;
         }
         Suffix suffix = listSuffixes().stream()
                 .filter(candidate -> value % candidate.factor == 0)
@@ -55,7 +68,7 @@ public enum Unit {
 
     private List<Suffix> listSuffixes() {
         return switch (this) {
-            case DURATION ->
+            case DURATION, AGE ->
                 List.of(
                         new Suffix("d", TimeUnit.DAYS.toNanos(1)),
                         new Suffix("h", TimeUnit.HOURS.toNanos(1)),

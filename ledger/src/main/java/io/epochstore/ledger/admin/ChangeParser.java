@@ -54,7 +54,10 @@ final class ChangeParser {
                 body.expectedEpoch(),
                 parseIdempotencyKey(exchange),
                 body.duration() == null ? 0 : parseDuration(body.duration()),
-                parseNamespace(body));
+                parseNamespace(body),
+                body.verificationMaxAge() == null
+                        ? null
+                        : parseQuantity("verification_max_age", body.verificationMaxAge(), Unit.AGE));
         return new Change.SubmitOperation(request, body.dryRun());
     }
 

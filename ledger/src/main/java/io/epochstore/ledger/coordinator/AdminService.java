@@ -144,15 +144,13 @@ final class AdminService implements LedgerAdmin {
             String reason,
             @Nullable String idempotencyKey,
             Consumer<AdminResult<Settings>> callback) {
-        Command command = new Command.ChangeSettings(
-                loop.readWallClockMillis(), new TreeMap<>(values), operator, reason, idempotencyKey);
-        confirmQuorum(
-                RequestValidation.findSettingsError(values, operator, reason),
-                callback,
-                () -> commitChange(
-                        command,
-                        callback,
-                        _ -> callback.accept(new AdminResult.Success<>(getResultingSettings(command)))));
+        confirmQuorum(RequestValidation.findSettingsError(values, operator, reason), callback, () -> {
+            var loggedValues = Settings.toLoggedValues(values, ledger.getMap().clusterVersion());
+            Command command = new Command.ChangeSettings(
+                    loop.readWallClockMillis(), loggedValues, operator, reason, idempotencyKey);
+            commitChange(
+                    command, callback, _ -> callback.accept(new AdminResult.Success<>(getResultingSettings(command))));
+        });
     }
 
     /** Returns the settings after the first attempt of {@code command}, or the present ones if its result is not stored. */

@@ -142,7 +142,8 @@ public final class Coordinator implements RequestHandler, LogListener {
                 ledger.getReportedEpoch(status),
                 status.isLeader(),
                 status.membership().version(),
-                repairBudget.getRate(heartbeat.statistics()));
+                repairBudget.getRate(heartbeat.statistics()),
+                loop.readWallClockMillis());
     }
 
     @Override

@@ -26,7 +26,7 @@ public final class Layout {
     private final LedgerState state;
     private final ClusterObservation observation;
     private final Topology topology;
-    private final long maxIncomingCount;
+    private final WaveSize waveSize;
 
     // Three for each partition.
     private final int[] homeIds;
@@ -53,7 +53,7 @@ public final class Layout {
         this.observation = observation;
         topology = new Topology(state, observation);
         ClusterMap map = state.map();
-        maxIncomingCount = WaveSize.countPartitions(map.settings(), observation);
+        waveSize = new WaveSize(map.settings(), observation);
         // Correct for the regular partitions. countPartition corrects the others.
         homeIds = state.partitionIndex().copyMemberIds(map.getPartitionCount());
         homeCounts = state.partitionIndex().countMemberships(state.lastNodeId());
@@ -320,7 +320,7 @@ public final class Layout {
     }
 
     boolean hasWaveCapacity(int nodeId) {
-        return incomingCounts[nodeId] < maxIncomingCount;
+        return incomingCounts[nodeId] < waveSize.countPartitions(observation.getNode(nodeId));
     }
 
     long getPartitionBytes(int partition) {

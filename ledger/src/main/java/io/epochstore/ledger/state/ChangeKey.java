@@ -28,7 +28,11 @@ public record ChangeKey(String idempotencyKey, Digest requestDigest) {
                 NamespaceArguments namespace = request.namespace();
                 yield of(
                         request.idempotencyKey(),
-                        request.type().getKey() + (namespace == null ? "" : " " + namespace.formatFields()),
+                        request.type().getKey()
+                                + (namespace == null ? "" : " " + namespace.formatFields())
+                                + (request.verificationMaxAgeNanos() == null
+                                        ? ""
+                                        : " " + request.verificationMaxAgeNanos()),
                         new TreeSet<>(request.nodeNames()),
                         request.digests(),
                         request.durationNanos(),

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param idempotencyKey if not null, a repeat gets the first request's operation, even if that was refused
  * @param durationNanos for {@code MAINTENANCE} only: replaces {@code maintenance_timeout} for its nodes, unless it is 0
  * @param namespace null unless the request concerns a namespace
+ * @param verificationMaxAgeNanos for {@code MAINTENANCE} only: replaces {@code verification_max_age} for its nodes, unless it is null
  */
 public record OperationRequest(
         OperationType type,
@@ -24,7 +25,8 @@ public record OperationRequest(
         @Nullable Long expectedEpoch,
         @Nullable String idempotencyKey,
         @Since(2) long durationNanos,
-        @Since(4) @Nullable NamespaceArguments namespace) {
+        @Since(4) @Nullable NamespaceArguments namespace,
+        @Since(value = 4, isEssential = true) @Nullable Long verificationMaxAgeNanos) {
     /** Creates a request that concerns no namespace. */
     public OperationRequest(
             OperationType type,
@@ -35,7 +37,7 @@ public record OperationRequest(
             @Nullable Long expectedEpoch,
             @Nullable String idempotencyKey,
             long durationNanos) {
-        this(type, nodeNames, digests, operator, reason, expectedEpoch, idempotencyKey, durationNanos, null);
+        this(type, nodeNames, digests, operator, reason, expectedEpoch, idempotencyKey, durationNanos, null, null);
     }
 
     /** Creates a request without a duration. */
@@ -52,7 +54,30 @@ public record OperationRequest(
 
     public OperationRequest withNamespace(NamespaceArguments arguments) {
         return new OperationRequest(
-                type, nodeNames, digests, operator, reason, expectedEpoch, idempotencyKey, durationNanos, arguments);
+                type,
+                nodeNames,
+                digests,
+                operator,
+                reason,
+                expectedEpoch,
+                idempotencyKey,
+                durationNanos,
+                arguments,
+                verificationMaxAgeNanos);
+    }
+
+    public OperationRequest withVerificationMaxAge(long maxAgeNanos) {
+        return new OperationRequest(
+                type,
+                nodeNames,
+                digests,
+                operator,
+                reason,
+                expectedEpoch,
+                idempotencyKey,
+                durationNanos,
+                namespace,
+                maxAgeNanos);
     }
 
     public boolean namesNamespace(String name) {

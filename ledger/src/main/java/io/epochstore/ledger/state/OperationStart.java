@@ -5,6 +5,8 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Setting;
+import io.epochstore.core.settings.Unit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,7 @@ final class OperationStart {
                     && (request.type() != OperationType.DECLARE_LOSS || draft.isVersion1())
                     && isSameRequest(active)
                     && !(draft.hasVersion3Rules() && changesDuration())
+                    && nodeIds.stream().noneMatch(id -> changesVerificationMaxAge(draft.getNode(id)))
                     && active.nodeIds().size() == nodeIds.size()) {
                 return Transition.createWithoutEpoch(state, new Outcome.Decided(active));
             }
@@ -89,7 +92,13 @@ final class OperationStart {
                 && new TreeSet<>(other.nodeNames()).equals(new TreeSet<>(request.nodeNames()))
                 && other.digests().equals(request.digests())
                 && Objects.equals(other.namespace(), request.namespace())
-                && other.durationNanos() == request.durationNanos();
+                && other.durationNanos() == request.durationNanos()
+                && Objects.equals(other.verificationMaxAgeNanos(), request.verificationMaxAgeNanos());
+    }
+
+    private boolean changesVerificationMaxAge(NodeInfo node) {
+        return request.type() == OperationType.MAINTENANCE
+                && !Objects.equals(node.verificationMaxAgeNanos(), request.verificationMaxAgeNanos());
     }
 
     private boolean changesDuration() {
@@ -173,7 +182,19 @@ final class OperationStart {
             return draft.commitWithoutEpoch(outcome);
         }
         return draft.commitEpoch(
-                outcome, command.timeMillis(), request.type().getKey(), nodeIds, request.operator(), request.reason());
+                outcome, command.timeMillis(), request.type().getKey(), nodeIds, request.operator(), describeReason());
+    }
+
+    /** The history shows each maintenance that has overridden the age, or that accepts earlier verifications. */
+    private String describeReason() {
+        Long override = request.verificationMaxAgeNanos();
+        long maxAgeNanos = Objects.requireNonNullElse(override, state.map().getVerificationMaxAgeNanos());
+        if (request.type() != OperationType.MAINTENANCE || (override == null && maxAgeNanos == 0)) {
+            return request.reason();
+        }
+        return "%s=%s %s"
+                .formatted(Setting.VERIFICATION_MAX_AGE.getKey(), Unit.AGE.formatValue(maxAgeNanos), request.reason())
+                .strip();
     }
 
     /** Returns whether the request is more than a repeat. Only then does it make an epoch. */
@@ -189,6 +210,10 @@ final class OperationStart {
                 if (isEntering) {
                     enteringIds.add(nodeId);
                 }
+            }
+            if (changesVerificationMaxAge(node)) {
+                // The new request epoch voids the heartbeats that answered for the previous age.
+                draft.putNode(node.withState(nextState, draft.getEpoch(), request.verificationMaxAgeNanos()));
             }
             if (request.type() == OperationType.RETIRE || request.type() == OperationType.RESUME) {
                 draft.setRetiring(nodeId, request.type() == OperationType.RETIRE && node.state() != NodeState.RETIRED);

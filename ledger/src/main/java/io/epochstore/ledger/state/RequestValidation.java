@@ -43,6 +43,10 @@ public final class RequestValidation {
             return "duration applies only to maintenance, not to type="
                     + request.type().getKey();
         }
+        if (request.verificationMaxAgeNanos() != null && request.type() != OperationType.MAINTENANCE) {
+            return "verification_max_age applies only to maintenance, not to type="
+                    + request.type().getKey();
+        }
         if (request.nodeNames().size() > MAX_NODES || request.digests().size() > MAX_DIGESTS) {
             return "the request has %d nodes and %d digests; the limits are %d and %d"
                     .formatted(request.nodeNames().size(), request.digests().size(), MAX_NODES, MAX_DIGESTS);

@@ -13,6 +13,7 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.core.settings.Unit;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
@@ -164,6 +165,7 @@ public final class StatusReport {
                 node.state().isMaintenance()
                         ? TimeUnit.NANOSECONDS.toSeconds(state.getMaintenanceLimitNanos(node.id()))
                         : null,
+                node.state().isMaintenance() ? Unit.AGE.formatValue(map.getVerificationMaxAgeNanos(node)) : null,
                 !observed.hasDiskFault(),
                 observed.reachability().isReachable(),
                 node.isFull(),

@@ -5,10 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Settings;
+import io.epochstore.core.settings.Unit;
 import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.UsageReport;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,5 +39,68 @@ class MaintenanceVerificationTest {
         fixture.contentsByName.clear();
         fixture.runUntilIdle();
         assertThat(fixture.getNode("node-1").state()).isEqualTo(NodeState.MAINTENANCE);
+    }
+
+    @Test
+    @Tag("version4")
+    void requestOverridesTheAgeUntilTheResumeAndTheHistoryRecordsIt() {
+        LedgerFixture fixture = LedgerFixture.createCluster(3, 3);
+        fixture.applyCommand(
+                new Command.ChangeSettings(0, new TreeMap<>(Map.of("verification_max_age", "14d")), "alice", ""));
+        fixture.contentsByName.put(
+                "node-2", new NodeContents(UsageReport.NONE, UsageReport.NONE, Set.of(), Set.of(), Set.of(0)));
+        OperationRequest request = LedgerFixture.createRequest(OperationType.MAINTENANCE, "node-1");
+
+        fixture.submitRequest(request);
+        fixture.runUntilIdle();
+        assertThat(fixture.getNode("node-1").state()).isEqualTo(NodeState.ENTERING_MAINTENANCE);
+        fixture.submitRequest(request.withVerificationMaxAge(Unit.UNLIMITED));
+        fixture.runUntilIdle();
+        assertThat(fixture.getNode("node-1").state()).isEqualTo(NodeState.MAINTENANCE);
+        fixture.submitOperation(OperationType.RESUME, "node-1");
+
+        assertThat(fixture.getNode("node-1").verificationMaxAgeNanos()).isNull();
+        assertThat(fixture.history)
+                .filteredOn(entry -> entry.type().equals("maintenance"))
+                .map(HistoryEntry::reason)
+                .containsExactly("verification_max_age=14d patching", "verification_max_age=unlimited patching");
+    }
+
+    @Test
+    void version3RefusesAnOverrideAndLogsTheSettingUnderItsFormerKey() {
+        LedgerState state = StateMachine.applyCommand(
+                        LedgerState.EMPTY, new Command.Initialize(1, new UUID(0, 1), 2, Settings.DEFAULTS, 3))
+                .state();
+        var request =
+                LedgerFixture.createRequest(OperationType.MAINTENANCE, "node-1").withVerificationMaxAge(0);
+        assertThat(VersionGate.findRejection(
+                                state,
+                                new Command.SubmitOperation(
+                                        2, request, new AdmissionEvidence(new TreeMap<>(), new TreeMap<>(), List.of())))
+                        .message())
+                .contains("verificationMaxAgeNanos=0 needs version=4");
+
+        var values = Settings.toLoggedValues(Map.of("verification_max_age", " Unlimited"), 3);
+        assertThat(values).isEqualTo(Map.of("maintenance_verification", "0"));
+        state = StateMachine.applyCommand(state, new Command.ChangeSettings(2, values, "alice", ""))
+                .state();
+        assertThat(state.map().getVerificationMaxAgeNanos()).as("for releases").isZero();
+
+        state = StateMachine.applyCommand(state, new Command.CommitVersion(3, 4, "alice", ""))
+                .state();
+        assertThat(state.map().getVerificationMaxAgeNanos()).isEqualTo(Unit.UNLIMITED);
+        values = Settings.toLoggedValues(Map.of("verification_max_age", "0"), 4);
+        state = StateMachine.applyCommand(state, new Command.ChangeSettings(4, values, "alice", ""))
+                .state();
+        assertThat(state.map().getVerificationMaxAgeNanos()).isZero();
+    }
+
+    @Test
+    void requestWithTheFormerKeyOrAnInapplicableAgeIsRefusedWithTheCause() {
+        assertThat(RequestValidation.findSettingsError(Map.of("maintenance_verification", "0"), "", ""))
+                .contains("verification_max_age=unlimited");
+        assertThat(RequestValidation.findError(LedgerFixture.createRequest(OperationType.DRAIN, "node-1")
+                        .withVerificationMaxAge(0)))
+                .contains("applies only to maintenance");
     }
 }

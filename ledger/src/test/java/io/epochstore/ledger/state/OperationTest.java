@@ -200,6 +200,17 @@ class OperationTest {
     }
 
     @Test
+    void waveGrowsWithTheRateAtWhichItsReceiverFetches() {
+        fixture.partitionBytes = 4 << 20;
+        fixture.submitOperation(ADD, fixture.registerNodes(1, 4).getFirst());
+        assertThat(fixture.applyPlan()).hasSize(4);
+
+        fixture.movedBytesPerSecond = 40 << 20;
+
+        assertThat(fixture.applyPlan()).hasSize(30 - 4);
+    }
+
+    @Test
     void resumeSupersedesADrain() {
         Operation drain = fixture.submitOperation(DRAIN, "node-1");
 

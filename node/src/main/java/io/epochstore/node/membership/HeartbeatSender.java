@@ -32,6 +32,8 @@ public final class HeartbeatSender {
         Heartbeat createHeartbeat(@Nullable List<PartitionUsage> partitionUsage, List<ClaimUsage> claimUsage);
 
         void setRepairBudget(long bytesPerSecond);
+
+        void setReferenceTime(long referenceMillis);
     }
 
     private final NodeContext context;
@@ -173,6 +175,9 @@ public final class HeartbeatSender {
         if (ack.isLeader() && ack.epoch() >= context.view().getMapEpoch()) {
 
             source.setRepairBudget(ack.repairBytesPerSecond());
+            if (ack.wallClockMillis() != 0) {
+                source.setReferenceTime(ack.wallClockMillis());
+            }
         }
     }
 }

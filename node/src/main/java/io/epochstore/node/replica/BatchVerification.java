@@ -36,6 +36,7 @@ final class BatchVerification {
     private final NodeContext context;
     private final Iterator<Digest> remainingDigests;
     private final Scope scope;
+    private final long maxAgeNanos;
     private final Consumer<Set<Digest>> callback;
     private final long startNanos;
     private final Set<Digest> intactDigests = new HashSet<>();
@@ -44,7 +45,9 @@ final class BatchVerification {
     /** A read can complete before the store returns, which must not recurse for each digest. */
     private boolean isStartingReads;
 
-    private BatchVerification(NodeContext context, List<Digest> digests, Scope scope, Consumer<Set<Digest>> callback) {
+    private BatchVerification(
+            NodeContext context, List<Digest> digests, Scope scope, long maxAgeNanos, Consumer<Set<Digest>> callback) {
+        this.maxAgeNanos = maxAgeNanos;
         this.context = context;
         this.remainingDigests = digests.iterator();
         this.scope = scope;
@@ -52,9 +55,10 @@ final class BatchVerification {
         this.startNanos = context.loop().readNanos();
     }
 
-    /** Passes to {@code callback} those of {@code digests} whose copies were read and found intact. */
-    static void verifyCopies(NodeContext context, List<Digest> digests, Scope scope, Consumer<Set<Digest>> callback) {
-        new BatchVerification(context, digests, scope, callback).startReads();
+    /** Passes to {@code callback} those of {@code digests} whose copies were found intact, now or within {@code maxAgeNanos}. */
+    static void verifyCopies(
+            NodeContext context, List<Digest> digests, Scope scope, long maxAgeNanos, Consumer<Set<Digest>> callback) {
+        new BatchVerification(context, digests, scope, maxAgeNanos, callback).startReads();
     }
 
     private void startReads() {
@@ -64,7 +68,9 @@ final class BatchVerification {
                 && context.loop().readNanos() - startNanos < scope.timeLimitNanos) {
             Digest digest = remainingDigests.next();
             long size = context.store().getBlobSize(digest);
-            if (size >= 0 && size <= scope.maxBlobBytes) {
+            if (context.store().isVerifiedWithin(digest, maxAgeNanos)) {
+                intactDigests.add(digest);
+            } else if (size >= 0 && size <= scope.maxBlobBytes) {
                 runningCount++;
                 context.store().verifyBlob(digest, state -> completeRead(digest, state));
             }

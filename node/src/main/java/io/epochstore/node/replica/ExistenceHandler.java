@@ -3,6 +3,7 @@ package io.epochstore.node.replica;
 import io.epochstore.core.Claim;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
@@ -114,12 +115,14 @@ public final class ExistenceHandler {
             return;
         }
         boolean isLeaseOptional = request.isLeaseOptional() && !isFenced;
+        ClusterMap map = context.view().findMap();
         BatchVerification.verifyCopies(
                 context,
                 claimedDigests,
                 isLeaseOptional && !lease.hasLease()
                         ? BatchVerification.Scope.ALL_COPIES
                         : BatchVerification.Scope.SMALL_COPIES,
+                map != null && request.acceptsEarlierVerification() ? map.getVerificationMaxAgeNanos() : 0,
                 // A check that replaces an upload passes the majority check of a write (P9), since a lease outlasts a
                 // freeze of the clocks.
                 intactDigests -> answerCheck(

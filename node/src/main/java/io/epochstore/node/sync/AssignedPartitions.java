@@ -1,6 +1,9 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.node.membership.LocalView;
 import java.util.BitSet;
 import java.util.List;
@@ -34,6 +37,20 @@ final class AssignedPartitions {
             }
         }
         knownAssignments = assignments;
+    }
+
+    /** Returns the partitions of which this node is a full holder, and so serves the reads, as a part of an average node's. */
+    double computeReadShare(LocalView view) {
+        if (!view.hasPlacement()) {
+            return 1;
+        }
+        ClusterMap map = view.getMap();
+        long heldCount = partitions.stream()
+                .filter(partition ->
+                        map.getAssignment(partition).isFullHolder(view.getSelf().id()))
+                .count();
+        long activeCount = map.nodes().stream().filter(NodeInfo::canJoinSet).count();
+        return (double) (heldCount * activeCount) / (ReplicaSet.SIZE * map.getPartitionCount());
     }
 
     BitSet copyFormerPartitions() {

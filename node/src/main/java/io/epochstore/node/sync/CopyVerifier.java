@@ -1,5 +1,6 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LogPage;
@@ -7,14 +8,18 @@ import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.index.CopyState;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Reads this node's copies from the disk and verifies them, at the rate of a throttle. Concurrent callers take turns. */
 final class CopyVerifier {
-    private static final int MAX_BATCH_BYTES = 256 << 10;
+    static final int MAX_BATCH_BYTES = 256 << 10;
 
     /** A smaller blob still costs a whole page and a system call. */
     private static final int MIN_CHARGED_BYTES = 4 << 10;
@@ -79,18 +84,23 @@ final class CopyVerifier {
                 completion.run();
                 submitNextBatch();
             });
-            for (LogPage.Entry entry : batch) {
+            // A page may list several claims of one blob.
+            Map<Digest, List<LogPage.Entry>> entriesByDigest = batch.stream()
+                    .collect(Collectors.groupingBy(LogPage.Entry::digest, LinkedHashMap::new, Collectors.toList()));
+            Map<Digest, Long> deferredBytes = new HashMap<>();
+            entriesByDigest.forEach((digest, entries) -> {
                 countdown.increment();
-                long deferredBytes = getDeferredChargeBytes(entry);
-                store.verifyBlob(entry.digest(), state -> {
-                    if (state != CopyState.DURABLE) {
-                        unverified.add(entry);
-                    } else if (deferredBytes > 0) {
-                        scheduler.submit(0, deferredBytes, Runnable::run);
-                    }
-                    countdown.decrement();
-                });
-            }
+                deferredBytes.put(digest, getDeferredChargeBytes(entries.getFirst()));
+            });
+            store.verifyBlobs(List.copyOf(entriesByDigest.keySet()), (digest, state) -> {
+                long byteCount = deferredBytes.getOrDefault(digest, 0L);
+                if (state != CopyState.DURABLE) {
+                    unverified.addAll(entriesByDigest.getOrDefault(digest, List.of()));
+                } else if (byteCount > 0) {
+                    scheduler.submit(0, byteCount, Runnable::run);
+                }
+                countdown.decrement();
+            });
             countdown.decrement();
         }
     }

@@ -22,6 +22,11 @@ final class DiskBackoff {
         writeCount++;
     }
 
+    /** Whether the writes since the last {@link #updateShare} took longer on average than {@code latencyTargetNanos}. */
+    boolean areWritesSlow(long latencyTargetNanos) {
+        return latencySumNanos > (double) latencyTargetNanos * writeCount;
+    }
+
     /** Evaluates the writes since the last call, {@code elapsedWindows} ago. Their mean ignores a single short stall. */
     double updateShare(long elapsedWindows, long latencyTargetNanos) {
         double meanNanos = latencySumNanos / Math.max(1, writeCount);

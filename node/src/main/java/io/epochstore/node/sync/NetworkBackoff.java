@@ -13,6 +13,9 @@ final class NetworkBackoff {
     private static final double DELIVERED_SHARE = 0.7;
     private static final double GROWTH_PER_WINDOW = 1.03;
 
+    /** A queue in the network delays every round trip, and a wait for a CPU only some. So one delay alone proves little. */
+    private static final int MIN_DELAYED_COUNT = 3;
+
     /** After this time a longer round trip is taken as that of a new route, and no longer as a queue. */
     private static final long BASE_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(60);
 
@@ -23,17 +26,19 @@ final class NetworkBackoff {
     private double ceilingBytesPerSecond = Double.POSITIVE_INFINITY;
     private double deliveredBytesPerSecond;
     private long deliveredBytes;
-    private int sampleCount;
+
+    /** The length of the latest run of delayed round trips. */
     private int delayedCount;
+
+    private boolean hasQueue;
 
     void recordRoundTrip(int sourceId, long roundTripNanos, long nowNanos, long maxQueueNanos) {
         Base base = basesBySourceId.get(sourceId);
-        sampleCount++;
         if (base == null || roundTripNanos <= base.roundTripNanos) {
             basesBySourceId.put(sourceId, new Base(roundTripNanos, nowNanos));
-        } else if (roundTripNanos - base.roundTripNanos > maxQueueNanos) {
-            delayedCount++;
         }
+        delayedCount = base != null && roundTripNanos - base.roundTripNanos > maxQueueNanos ? delayedCount + 1 : 0;
+        hasQueue = delayedCount >= MIN_DELAYED_COUNT;
     }
 
     void recordDelivery(long byteCount) {
@@ -45,7 +50,7 @@ final class NetworkBackoff {
         // One window may hold only a few chunks.
         deliveredBytesPerSecond +=
                 (1e9 * (double) deliveredBytes / (double) elapsedNanos - deliveredBytesPerSecond) / 2;
-        if (2 * delayedCount > sampleCount) {
+        if (hasQueue) {
             ceilingBytesPerSecond =
                     Math.max(1, Math.min(ceilingBytesPerSecond, DELIVERED_SHARE * deliveredBytesPerSecond));
         } else {
@@ -54,8 +59,7 @@ final class NetworkBackoff {
         }
         basesBySourceId.values().removeIf(base -> nowNanos - base.timeNanos > BASE_LIFETIME_NANOS);
         deliveredBytes = 0;
-        sampleCount = 0;
-        delayedCount = 0;
+        hasQueue = false;
         return ceilingBytesPerSecond;
     }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A current member's side of P10. It confirms a claim only if it holds it and has read an intact copy from its disk, since the holder
  * then deletes what may be the only other one, or if its cutoffs end the claim (R6). It fetches the copies that it lacks or that fail.
+ * A verification or write within {@code verification_max_age} replaces the read.
  */
 final class ReleaseConfirmer {
     /** After this time the answer is {@link Response.InProgress}. Paced work on large blobs outlasts any timeout. */
@@ -129,8 +130,12 @@ final class ReleaseConfirmer {
                     () -> verifyCopies(unverified));
         }
 
-        private void verifyCopies(List<LogPage.Entry> unverified) {
-            if (fetcher.listLacking(unverified).isEmpty()) {
+        private void verifyCopies(List<LogPage.Entry> entries) {
+            if (fetcher.listLacking(entries).isEmpty()) {
+                long maxAgeNanos = view.getMap().getVerificationMaxAgeNanos();
+                List<LogPage.Entry> unverified = entries.stream()
+                        .filter(entry -> !context.store().isVerifiedWithin(entry.digest(), maxAgeNanos))
+                        .toList();
                 CopyVerifier verifier = request.isUrgent() ? urgentVerifier : backgroundVerifier;
                 verifier.verifyCopies(unverified, this::isCancelled, this::startRound);
             } else {

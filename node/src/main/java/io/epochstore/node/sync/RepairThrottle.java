@@ -9,7 +9,8 @@ import java.util.concurrent.TimeUnit;
  * Paces the bytes that this node fetches or verifies. The budget is the ceiling, and the rate of a node without clients.
  * With clients, the rate grows while it is the limit, and halves while requests take longer than {@code
  * repair_latency_target} or the event loop runs late. Its floor rises as long as a backlog lasts, so that repair starts
- * slowly and yet ends under any load. Only a saturated disk or network lowers the floor. See {@code journal/repair-pacing.md}.
+ * slowly and yet ends under any load. Only a saturated disk or network lowers the floor. A node that serves few reads delays few of the cluster's, and
+ * so tolerates more. See {@code journal/repair-pacing.md}.
  */
 final class RepairThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -28,6 +29,8 @@ final class RepairThrottle {
     private static final int LATENCY_TARGET_PER_NETWORK_QUEUE = 2;
     private static final long NETWORK_SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    private static final double MIN_READ_SHARE = 0.25;
+
     private final EventLoop loop;
     private final NetworkBackoff networkBackoff = new NetworkBackoff();
     private final DiskBackoff diskBackoff = new DiskBackoff();
@@ -35,6 +38,7 @@ final class RepairThrottle {
 
     private long budgetBytesPerSecond = Setting.REPAIR_NODE_RATE.getDefaultValue();
     private long latencyTargetNanos = Setting.REPAIR_LATENCY_TARGET.getDefaultValue();
+    private double readShare = 1;
     private boolean hasLedgerBudget;
     private boolean hasClients;
     private double floorBytesPerSecond;
@@ -80,6 +84,11 @@ final class RepairThrottle {
     void setBudget(long bytesPerSecond) {
         hasLedgerBudget = true;
         budgetBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Sets this node's reads as a part of an average node's. */
+    void setReadShare(double share) {
+        readShare = Math.clamp(share, MIN_READ_SHARE, 1);
     }
 
     /** Records the service time of a small client request. */
@@ -155,7 +164,7 @@ final class RepairThrottle {
         double idleWindows = (double) elapsedWindows - busyWindows;
         floorBytesPerSecond = Math.clamp(
                 floorBytesPerSecond * Math.pow(FLOOR_DECAY_PER_WINDOW, idleWindows)
-                        + busyWindows * FLOOR_INCREMENT_BYTES_PER_SECOND,
+                        + busyWindows * FLOOR_INCREMENT_BYTES_PER_SECOND / readShare,
                 minFloorBytesPerSecond,
                 FINAL_FLOOR_BYTES_PER_SECOND);
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
@@ -173,7 +182,8 @@ final class RepairThrottle {
     }
 
     private boolean isCongested() {
-        return slowRequestCount > requestCount / REQUESTS_PER_TOLERATED_SLOW_REQUEST
-                || maxLoopDelayNanos > latencyTargetNanos / LATENCY_TARGET_PER_LOOP_DELAY;
+        return slowRequestCount * readShare * REQUESTS_PER_TOLERATED_SLOW_REQUEST > requestCount
+                || (double) maxLoopDelayNanos * readShare * LATENCY_TARGET_PER_LOOP_DELAY > (double) latencyTargetNanos
+                || diskBackoff.areWritesSlow(latencyTargetNanos);
     }
 }

@@ -15,6 +15,9 @@ import java.util.stream.Stream;
 
 /** Everything that moves copies between storage nodes: sync (P7), the repair of damaged copies, and release (P10). */
 public final class SyncService {
+    /** Below this share of the reads, a node counts as being filled. */
+    private static final double FILLED_READ_SHARE = 0.9;
+
     private final NodeContext context;
     private final RepairThrottle fetchThrottle;
     private final RepairThrottle urgentVerificationThrottle;
@@ -31,6 +34,7 @@ public final class SyncService {
     private final ReleaseConfirmer confirmer;
     private final MaintenanceVerifier maintenanceVerifier;
     private long incarnation;
+    private boolean isFilling;
 
     /**
      * Adds listeners to the view, which must follow the one that activates the store.
@@ -63,6 +67,11 @@ public final class SyncService {
         unavailableBlobs.addDiscardListener(puller::restartPartition);
         unavailableBlobs.addDiscardListener(_ -> holderReporter.invalidateReports());
         context.view().addListener(_ -> followIncarnation());
+        context.view().addListener(_ -> {
+            double readShare = assignedPartitions.computeReadShare(context.view());
+            isFilling = readShare < FILLED_READ_SHARE;
+            fetchThrottle.setReadShare(readShare);
+        });
     }
 
     public void start() {
@@ -107,18 +116,30 @@ public final class SyncService {
     /** Records the service time of a small client request. Background work yields while it is high. */
     public void recordClientLatency(long latencyNanos) {
         fetchThrottle.recordClientLatency(latencyNanos);
+        recordLatencyForVerification(latencyNanos);
+    }
+
+    private void recordLatencyForVerification(long latencyNanos) {
         urgentVerificationThrottle.recordClientLatency(latencyNanos);
         backgroundVerificationThrottle.recordClientLatency(latencyNanos);
     }
 
     /** As {@link #recordClientLatency}, for the time that a small write has waited for the disk. */
     public void recordWriteLatency(long latencyNanos) {
-        recordClientLatency(latencyNanos);
+        recordLatencyForVerification(latencyNanos);
+        // Two other members acknowledge the write meanwhile, so only the mean latency limits a fill.
+        fetchThrottle.recordClientLatency(isFilling ? 0 : latencyNanos);
         fetchThrottle.recordWriteLatency(latencyNanos);
     }
 
     public void setRepairBudget(long bytesPerSecond) {
         fetchThrottle.setBudget(bytesPerSecond);
+    }
+
+    /** Takes the time of the ledger's leader, in Unix milliseconds. */
+    public void setReferenceTime(long referenceMillis) {
+        context.store().setReferenceTime(referenceMillis);
+        maintenanceVerifier.handleReferenceTime();
     }
 
     public List<SyncReport> listReports() {

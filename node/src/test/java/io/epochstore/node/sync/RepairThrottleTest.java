@@ -6,7 +6,10 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.testkit.Scheduler;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepairThrottleTest {
     private static final int BUDGET_MEBIBYTES = 500;
@@ -41,6 +44,32 @@ class RepairThrottleTest {
             throttle.recordLoopDelay(Duration.ofMillis(5).toNanos());
         };
         assertThat(measureRate(10, lateLoop, false)).isLessThan(30);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 30", "0.25, 450, 510"})
+    void toleratesMoreSlowRequestsAndALaterLoopOnANodeWithFewReads(double readShare, double minRate, double maxRate) {
+        throttle.setReadShare(readShare);
+        var requestCount = new AtomicInteger();
+        Runnable client = () -> {
+            throttle.recordClientLatency(requestCount.incrementAndGet() % 100 == 0 ? 1_000_000_000 : 0);
+            throttle.recordLoopDelay(Duration.ofMillis(3).toNanos());
+        };
+
+        assertThat(measureRate(9, client, false)).isBetween(minRate, maxRate);
+    }
+
+    @Test
+    void takesNoOccasionalSlowRoundTripsForAFullNetwork() {
+        var sampleCount = new AtomicInteger();
+        Runnable client = () -> {
+            recordFastRequest();
+            if (throttle.startNetworkSample()) {
+                throttle.recordRoundTrip(1, sampleCount.getAndIncrement() % 3 == 0 ? 100_000 : 20_000_000);
+            }
+        };
+
+        assertThat(measureRate(9, client, false)).isGreaterThan(0.9 * BUDGET_MEBIBYTES);
     }
 
     @Test

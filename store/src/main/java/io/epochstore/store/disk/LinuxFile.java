@@ -5,6 +5,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
 import java.io.IOException;
@@ -16,8 +17,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -177,6 +180,31 @@ final class LinuxFile implements DiskFile {
             }
             cursor.copyNext(buffer, readCount);
             next += readCount;
+        }
+    }
+
+    @Override
+    public void lendBytes(long position, int length, Consumer<Payload> reader) throws IOException {
+        Objects.checkIndex(length, MAX_LENT_BYTES + 1);
+        int skippedBytes = bypassesCache ? (int) (position % BLOCK_BYTES) : 0;
+        int requestBytes = bypassesCache ? (skippedBytes + length + BLOCK_BYTES - 1) & -BLOCK_BYTES : length;
+        MemorySegment buffer = DIRECT_BUFFERS.acquireBuffer();
+        try {
+            int result = LibC.PREAD.call(
+                    bypassesCache ? directDescriptor : descriptor,
+                    buffer.address(),
+                    requestBytes,
+                    position - skippedBytes,
+                    0);
+            if (result == -LibC.EINVAL || LibC.PREAD.checkResult(result, path) < skippedBytes + length) {
+                // The general method handles another alignment, and completes a short read or throws the error.
+                DiskFile.super.lendBytes(position, length, reader);
+            } else {
+                ByteBuffer bytes = buffer.asSlice(skippedBytes, length).asByteBuffer();
+                reader.accept(new Payload(List.of(Unpooled.wrappedBuffer(bytes))));
+            }
+        } finally {
+            DIRECT_BUFFERS.releaseBuffer(buffer, System.nanoTime());
         }
     }
 

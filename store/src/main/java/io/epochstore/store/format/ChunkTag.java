@@ -3,6 +3,8 @@ package io.epochstore.store.format;
 import io.epochstore.core.disk.PositionalReader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The 128-bit tag of a chunk under a {@link TagKey}, as two big-endian words. */
@@ -15,13 +17,19 @@ public record ChunkTag(long high, long low) {
         if (header.type() != RecordType.TAGGED_CHUNK) {
             return header.tag();
         }
-        byte[] bytes = new byte[BYTE_COUNT];
+        List<ChunkTag> tags = loadTags(file, copy, chunkIndex, 1);
+        return tags.isEmpty() ? null : tags.getFirst();
+    }
+
+    /** Returns {@code count} tags from the end of a large blob's file, or none if they are unreadable. Blocks. */
+    public static List<ChunkTag> loadTags(PositionalReader file, Copy copy, int firstChunkIndex, int count) {
+        ByteBuffer bytes = ByteBuffer.allocate(count * BYTE_COUNT);
         try {
-            file.read(copy.getEndOffset() + (long) chunkIndex * BYTE_COUNT, bytes);
+            file.read(copy.getEndOffset() + (long) firstChunkIndex * BYTE_COUNT, bytes.array());
         } catch (IOException e) {
-            return null;
+            return List.of();
         }
-        return read(ByteBuffer.wrap(bytes));
+        return Stream.generate(() -> read(bytes)).limit(count).toList();
     }
 
     static ChunkTag read(ByteBuffer input) {

@@ -11,6 +11,7 @@ import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.Copy;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -326,6 +327,11 @@ public final class BlobIndex {
         removalCount++;
     }
 
+    /** Returns a view of the partitions, in ascending order. */
+    public Collection<Partition> listPartitions() {
+        return partitions.values();
+    }
+
     /** Returns the first partition whose ID is at least {@code partitionId}. */
     public @Nullable Partition findPartitionFrom(int partitionId) {
         Map.Entry<Integer, Partition> entry = partitions.ceilingEntry(partitionId);
@@ -480,7 +486,7 @@ public final class BlobIndex {
                 claims.getCutoffs());
     }
 
-    int getPartitionId(Digest digest) {
+    public int getPartitionId(Digest digest) {
         return partitionBits == 0 ? 0 : digest.getPartition(partitionBits);
     }
 
@@ -503,8 +509,7 @@ public final class BlobIndex {
         return partition.releaseVersion > savedVersion;
     }
 
-    @Nullable
-    Partition findPartition(int partitionId) {
+    public @Nullable Partition findPartition(int partitionId) {
         return partitionId >= 0 && partitionId < partitionsById.length ? partitionsById[partitionId] : null;
     }
 

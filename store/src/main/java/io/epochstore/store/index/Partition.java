@@ -72,6 +72,14 @@ public final class Partition {
         return log;
     }
 
+    public Checkpoint.@Nullable VerificationProgress findVerification() {
+        return verification;
+    }
+
+    public void setVerification(Checkpoint.VerificationProgress progress) {
+        verification = progress;
+    }
+
     boolean hasEnded(int index) {
         return claims.hasEnded(log.getClaimId(index));
     }

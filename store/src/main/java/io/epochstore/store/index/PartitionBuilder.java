@@ -47,7 +47,6 @@ final class PartitionBuilder {
         Partition partition = new Partition(context, state.partition(), order.length, state.releasedBelow(), 0);
         partition.removedSequences.addAll(state.removedSequences());
         partition.discardedBelow.putAll(state.discardedBelow());
-        partition.verification = state.verification();
         // Recovery derives the segments' garbage from what is indexed in the end.
         GarbageList ignoredGarbage = new GarbageList(context);
         long checkpointedHash = replayRecords(partition, order, ignoredGarbage);
@@ -59,6 +58,8 @@ final class PartitionBuilder {
             partition.continueRebuild(Integer.MAX_VALUE);
         }
         boolean matchesCheckpoint = checkpointedHash == state.sequenceHash() && !hasLostClaim;
+        // Otherwise a copy that no pass has read may have reappeared.
+        partition.verification = matchesCheckpoint ? state.verification() : null;
         partition.minIncarnation = matchesCheckpoint ? state.minIncarnation() : Checkpoint.NEXT_INCARNATION;
         boolean hasFoundDamage = partition.listDamagedCopies().stream()
                 .anyMatch(copy -> copy.isMissing() || newlyDamagedSequences.contains(copy.sequence()));

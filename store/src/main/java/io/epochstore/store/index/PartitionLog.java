@@ -268,7 +268,7 @@ public final class PartitionLog implements Garbage {
         return entries.getLength() > SlotTable.MAX_ENTRY_COUNT / 16 * 15;
     }
 
-    int getBlobCount() {
+    public int getBlobCount() {
         return blobCount;
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.simulator.cluster.Cluster;
 import io.epochstore.simulator.cluster.ClusterShape;
@@ -12,9 +13,11 @@ import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.driver.Client;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MaintenanceVerificationTest {
@@ -25,7 +28,7 @@ class MaintenanceVerificationTest {
     @ValueSource(booleans = {true, false})
     void peersRepairUnknownDamageBeforeTheNodeMayStop(boolean isEnabled) {
         Settings settings = Settings.DEFAULTS
-                .withValue("maintenance_verification", isEnabled ? "1" : "0")
+                .withValue("verification_max_age", isEnabled ? "0" : "unlimited")
                 .withValue("scrub_rate", "0")
                 .withValue("repair_node_rate", "128KiB")
                 .withValue("maintenance_timeout", "5s");
@@ -126,6 +129,42 @@ class MaintenanceVerificationTest {
             waitUntilSafeToStop(simulation, name);
 
             assertThat(returningPeer.getDirectory().hasIntactCopy(digest)).isTrue();
+        });
+
+        assertThat(result.violation()).isNull();
+    }
+
+    static Set<String> listScheduleNames() {
+        return VerificationSchedule.SCHEDULES.keySet();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listScheduleNames")
+    void findsDamageInSpiteOfTheMaximumAge(String name) {
+        assertThat(VerificationSchedule.runSchedule(name).violation()).as(name).isNull();
+    }
+
+    /** With {@code repair_node_rate=0}, a peer that had to read any copy would block the maintenance. */
+    @Test
+    void restartedPeersReadNothingWhileTheScrubIsWithinTheMaximumAge() {
+        Settings settings =
+                Settings.DEFAULTS.withValue("verification_max_age", "40s").withValue("scrub_rate", "1KiB");
+        RunResult result = RunResult.runScript(1, null, environment -> {
+            Simulation simulation = new Simulation(environment, new ClusterShape(3, 0, 3, 3, 1, settings));
+            Cluster cluster = simulation.cluster;
+            saveBlobs(simulation);
+            environment.scheduler.runFor(Duration.ofMinutes(2));
+            simulation.operator.changeSetting(Setting.REPAIR_NODE_RATE, "0");
+            cluster.getMachine("B").restart();
+            environment.scheduler.runFor(Duration.ofSeconds(3));
+
+            simulation.operator.submitOperation(
+                    cluster.log.findLeader(), OperationType.MAINTENANCE, List.of("A"), _ -> {});
+
+            simulation.waitUntil(
+                    "A is in maintenance",
+                    Duration.ofSeconds(5),
+                    () -> cluster.getMap().findNode("A").state() == NodeState.MAINTENANCE);
         });
 
         assertThat(result.violation()).isNull();

@@ -185,6 +185,24 @@ enum SeededDefect {
             "client.ExistenceCheck",
             "answers.countAnswers(Answer.ACKNOWLEDGED) == ReplicaSet.SIZE",
             "answers.provesSaved()"),
+    MAINTENANCE_ACCEPTS_ANY_AGE(
+            "node.sync.MaintenanceVerifier",
+            "isVerifiedWithin(partition, demand.maxAgeNanos)",
+            "isVerifiedWithin(partition, Unit.UNLIMITED)"),
+    RELEASE_ACCEPTS_ANY_AGE(
+            "node.sync.ReleaseConfirmer", "view.getMap().getVerificationMaxAgeNanos()", "Long.MAX_VALUE"),
+    CHECK_ACCEPTS_ANY_AGE("node.replica.ExistenceHandler", "map.getVerificationMaxAgeNanos()", "Long.MAX_VALUE"),
+    UPLOAD_CHECK_ACCEPTS_EARLIER_VERIFICATION("client.ExistenceCheck", "evidence != Evidence.CONTENT_ALWAYS &&", ""),
+    LOWER_AGE_KEEPS_REQUEST_EPOCH(
+            "ledger.state.OperationStart",
+            "draft.getEpoch(), request.verificationMaxAgeNanos()",
+            "node.stopRequestEpoch(), request.verificationMaxAgeNanos()"),
+    AGE_IGNORES_CLOCK_JUMP("store.VerificationClock", "backwardJumpListener.accept(jumpMillis);", ""),
+    AGE_IGNORES_LEDGER_CLOCK(
+            "store.VerificationClock",
+            "referenceOffsetMillis == null ? Long.MIN_VALUE : referenceOffsetMillis",
+            "Long.MIN_VALUE"),
+    FUTURE_VERIFICATION_COUNTS("store.VerificationHistory", "isFirst && hasStoredTimeAfter(nowMillis)", "false"),
     LISTING_FROM_ONE_REPLICA("client.PartitionListing", "if (checkAbsence(routedAnswers))", "if (!lists.isEmpty())"),
     NAMESPACE_REFUSED_BY_STALE_MAP(
             "client.ClientOperation", "return read.getEpoch() == route.getEpoch();", "return true;");
@@ -243,6 +261,15 @@ enum SeededDefect {
                     case RECOVERY_WITHOUT_PAUSE -> "a recovery forgets a longer retention";
                     case PURGE_WITHOUT_EPOCH -> "a recovery forgets a purge";
                     case TRUST_PEER_MAP -> "a peer sends a false cutoff";
+                    case MAINTENANCE_ACCEPTS_ANY_AGE -> "a maintenance follows old damage";
+                    case RELEASE_ACCEPTS_ANY_AGE -> "a release follows old damage";
+                    case CHECK_ACCEPTS_ANY_AGE -> "an existence check follows old damage";
+                    case UPLOAD_CHECK_ACCEPTS_EARLIER_VERIFICATION ->
+                        "a check that replaces an upload follows new damage";
+                    case LOWER_AGE_KEEPS_REQUEST_EPOCH -> "a second maintenance request lowers the age";
+                    case AGE_IGNORES_CLOCK_JUMP -> "all clocks go back while a peer runs";
+                    case AGE_IGNORES_LEDGER_CLOCK -> "a peer starts with the time at which it stopped";
+                    case FUTURE_VERIFICATION_COUNTS -> "all clocks go back while a peer is stopped";
                     default -> null;
                 });
     }

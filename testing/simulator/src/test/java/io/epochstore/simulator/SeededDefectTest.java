@@ -32,6 +32,9 @@ class SeededDefectTest {
                 if (RetentionSchedule.SCHEDULES.containsKey(name)) {
                     return describeViolation("'" + name + "'", RetentionSchedule.runSchedule(name));
                 }
+                if (VerificationSchedule.SCHEDULES.containsKey(name)) {
+                    return describeViolation("'" + name + "'", VerificationSchedule.runSchedule(name));
+                }
                 String steps = ScriptedSchedule.loadCounterexamples().get(name);
                 return describeViolation(
                         "'" + name + "'",

@@ -127,15 +127,15 @@ async function promptForOperation(request, notes) {
   }
 }
 
-/** Returns the dry run of `request`, with a `warning` that names the drains and retires which it would undo, and a maintenance's `timeLimit`. */
+/** Returns the dry run of `request`, with a `warning` that names the drains and retires which it would undo, and a maintenance's settings. */
 async function fetchPreview(request) {
   const preview = await previewOperation(request);
   const { nodes } = request.type === 'resume' ? await getDocument('/v1/nodes') : { nodes: [] };
   const drainedNodes = nodes.filter(({ name, state }) => request.nodes.includes(name) && state.startsWith('DRAIN'));
   const nodesByEffect = Object.groupBy(drainedNodes, ({ retiring }) => (retiring ? 'cancels the retire' : 'ends the drain'));
   const sentences = Object.entries(nodesByEffect).map(([effect, group]) => ` It ${effect} of ${group.map(({ name }) => name).join(', ')}.`);
-  const timeLimit = request.type === 'maintenance' && (await getDocument('/v1/settings')).settings.maintenance_timeout;
-  return { ...preview, warning: sentences.join(''), timeLimit };
+  const { settings } = request.type === 'maintenance' ? await getDocument('/v1/settings') : { settings: {} };
+  return { ...preview, warning: sentences.join(''), timeLimit: settings.maintenance_timeout, verificationMaxAge: settings.verification_max_age };
 }
 
 function promptForCancellation(id, title) {
@@ -158,5 +158,11 @@ function describePreview(preview) {
   return preview.type === 'declare_loss'
     ? `Dry run: accepted. ${partitions} may lose blobs.`
     : `Dry run: accepted. It affects ${partitions} and moves about ${formatBytes(preview.bytes_left)}.`
-      + (preview.timeLimit ? ` The time limit is ${preview.timeLimit}; after it, the nodes' data is copied again.` : '');
+      + (preview.timeLimit ? ` The time limit is ${preview.timeLimit}; after it, the nodes' data is copied again.` : '')
+      + describeVerification(preview.verificationMaxAge);
+}
+
+function describeVerification(maxAge = '0s') {
+  if (maxAge === 'unlimited') return ' The peers verify no copies, so unknown damage counts as a copy.';
+  return maxAge === '0s' ? '' : ` The peers read only the copies that they have not verified within ${maxAge}.`;
 }

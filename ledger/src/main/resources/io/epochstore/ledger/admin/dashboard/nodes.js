@@ -161,6 +161,7 @@ function describeNode(node) {
     State: `${formatConstant(node.state)}, ${node.health.toLowerCase()}`,
     'Safe to stop': node.safe_to_stop ? 'Yes' : 'No',
     'Time limit': node.maintenance_limit_seconds && formatSeconds(node.maintenance_limit_seconds),
+    'Verification age': node.verification_max_age && node.verification_max_age !== '0s' && node.verification_max_age,
     'Suspected by': createNameList(`accusers ${node.name}`, node.suspected_by, 3),
     Host: node.host,
     Address: node.address,

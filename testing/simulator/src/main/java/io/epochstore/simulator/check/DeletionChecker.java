@@ -75,7 +75,7 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
             for (LogPage.Entry entry : confirm.entries()) {
                 for (SavedBlob blob : listUndeclared(entry)) {
                     Invariant.RELEASE.require(
-                            blob.wasIntactSince(machine, startNanos),
+                            blob.wasIntactSince(machine, cluster.subtractVerificationAge(startNanos)),
                             () -> "%s confirmed %s without its claim and an intact copy".formatted(machine, blob));
                 }
             }
@@ -93,8 +93,8 @@ final class DeletionChecker implements ClusterListener, NetworkObserver {
         for (LogPage.Entry entry : entries) {
             writeEpochs.remove(new Copy(machine, entry.digest()));
             for (SavedBlob blob : listUndeclared(entry)) {
-                List<StorageMachine> holders =
-                        listOtherMachines(machine, other -> blob.wasIntactSince(other, startNanos));
+                List<StorageMachine> holders = listOtherMachines(
+                        machine, other -> blob.wasIntactSince(other, cluster.subtractVerificationAge(startNanos)));
                 Invariant.RELEASE.require(
                         holders.size() >= ReplicaSet.SIZE,
                         () -> "%s released %s, which leaves intact copies on %s".formatted(machine, blob, holders));

@@ -182,13 +182,16 @@ final class MessageChecker implements NetworkObserver, ClusterListener {
                 Digest digest = request.digests().get(index);
                 Claim claim =
                         claims.checkAcknowledgment(machine, request, digest, response.epoch(), receiveNanos, false);
+                boolean isDamageRecent = request.acceptsEarlierVerification()
+                        && machine.getDirectory()
+                                .wasDestroyedSince(digest, cluster.subtractVerificationAge(receiveNanos));
                 checkAcknowledgment(
                         machine,
                         digest,
                         claim,
                         response.epoch(),
                         receiveNanos,
-                        !request.shouldVerify() && machine.hasUndetectedDamage(digest));
+                        isDamageRecent || (!request.shouldVerify() && machine.hasUndetectedDamage(digest)));
             }
         }
     }

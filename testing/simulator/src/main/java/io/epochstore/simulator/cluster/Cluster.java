@@ -163,6 +163,11 @@ public final class Cluster {
     }
 
     /** Returns the newest committed map. */
+    /** Returns the time since which a copy must have been intact, for a release or an existence check from {@code startNanos}. */
+    public long subtractVerificationAge(long startNanos) {
+        return Math.max(0, startNanos - getMap().getVerificationMaxAgeNanos());
+    }
+
     public ClusterMap getMap() {
         return log.getState().map();
     }

@@ -21,6 +21,8 @@ public record ClusterShape(
                 .withValue("scrub_rate", environment.pickElement(List.of("0", "8MiB")))
                 .withValue("maintenance_timeout", environment.pickElement(List.of("4s", "1h")))
                 .withValue("repair_node_rate", environment.pickElement(List.of("1GiB", "1GiB", "1MiB")))
+                // Derived from the seed, so that it changes no other draw.
+                .withValue("verification_max_age", environment.seed % 5 == 4 ? "3s" : "0")
                 .withValue("retention_tick", "200ms")
                 .withValue("undo_period", "400ms")
                 // With the small waves, other nodes share the refill of an empty disk.

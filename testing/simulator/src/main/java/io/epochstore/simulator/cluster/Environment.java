@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all parts of one run share: time, randomness, the network, the trace and the counters. */
 public final class Environment {
+    public final long seed;
     public final Scheduler scheduler;
     public final SimulatedNetwork network;
     public final RandomGenerator random;
@@ -32,6 +33,7 @@ public final class Environment {
     private final @Nullable Consumer<String> traceOutput;
 
     public Environment(long seed, @Nullable Consumer<String> traceOutput) {
+        this.seed = seed;
         this.scheduler = new Scheduler(seed);
         this.network = new SimulatedNetwork(scheduler);
         this.random = scheduler.splitRandom();

@@ -99,7 +99,7 @@ public final class Client {
                         Invariant.SAVED_ON_QUORUM.require(
                                 savedBlobs.isSavedInEpoch(digest, namespaceName, saved.epoch()),
                                 () -> "%s lacks two acknowledgments in its epoch".formatted(saved));
-                        checkIntactCopies(digest, startNanos, saved.epoch(), false);
+                        checkIntactCopies(digest, startNanos, startNanos, saved.epoch(), false);
                     }
                     checkRefusal(
                             result,
@@ -241,19 +241,26 @@ public final class Client {
             boolean hadRetention = streamEpochsSince(startEpoch)
                     .mapToObj(epoch -> cluster.log.getMapAt(epoch).namespaces().findByName(namespaceName))
                     .anyMatch(namespace -> namespace != null && namespace.hasRetention());
-            checkIntactCopies(digest, startNanos, startEpoch, hadRetention && evidence == Evidence.CONTENT);
+            checkIntactCopies(
+                    digest,
+                    startNanos,
+                    evidence == Evidence.CONTENT ? cluster.subtractVerificationAge(startNanos) : startNanos,
+                    startEpoch,
+                    hadRetention && evidence == Evidence.CONTENT);
         }
     }
 
     /**
      * A declaration of loss after {@code epoch} excuses only the copies that it has discarded.
      *
+     * @param intactNanos the time since which a copy must have been intact
      * @param mayTrustIndexes whether three copies suffice even if they have undetected damage (R10)
      */
-    private void checkIntactCopies(Digest digest, long startNanos, long epoch, boolean mayTrustIndexes) {
+    private void checkIntactCopies(
+            Digest digest, long startNanos, long intactNanos, long epoch, boolean mayTrustIndexes) {
         boolean isDeclaredLater = epoch < savedBlobs.getDeclarationEpoch(digest);
         Predicate<StorageMachine> hadIntactCopy =
-                machine -> machine.getDirectory().hadIntactCopySince(digest, startNanos)
+                machine -> machine.getDirectory().hadIntactCopySince(digest, intactNanos)
                         || knownHolders.hasReleasedSince(machine, digest, startNanos)
                         || (isDeclaredLater && knownHolders.hasDiscardedSince(machine, digest, startNanos));
         long copyCount = cluster.streamAllMachines().filter(hadIntactCopy).count();

@@ -60,6 +60,12 @@ public final class Operator {
         submitRequest(member, createRequest(type, nodeNames, List.of()), callback);
     }
 
+    /** Requests a maintenance that overrides {@code verification_max_age}. */
+    public void submitMaintenance(LedgerMember member, String nodeName, Duration maxAge) {
+        OperationRequest request = createRequest(OperationType.MAINTENANCE, List.of(nodeName), List.of());
+        submitRequest(member, request.withVerificationMaxAge(maxAge.toNanos()), _ -> {});
+    }
+
     public void submitNamespaceOperation(OperationType type, NamespaceArguments arguments) {
         submitNamespaceOperation(pickMember(), type, arguments);
     }
