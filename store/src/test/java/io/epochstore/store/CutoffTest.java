@@ -152,6 +152,20 @@ final class CutoffTest {
         assertThat(neighbors).allMatch(fixture::isReadable);
     }
 
+    @Test
+    void logWithFewRemovedEntriesIsRebuiltOnceRemovalsHaveStopped() {
+        List<TestBlob> kept = storeBlobs(9000, 20, OTHER);
+        storeBlobs(1000, 20, OLD);
+        fixture.raiseCutoffs(END_OLD);
+        fixture.runForSeconds(5);
+        long indexBytes = fixture.store.getStatus().indexBytes();
+
+        fixture.runForSeconds(10);
+
+        assertThat(fixture.store.getStatus().indexBytes()).isLessThan(indexBytes - 1000 * 40);
+        assertThat(kept).allMatch(fixture::isReadable);
+    }
+
     /** The blob is too small for a hole, and too little garbage for a compaction. */
     @ParameterizedTest
     @CsvSource({"false, false", "true, false", "true, true"})

@@ -31,6 +31,7 @@ public final class IndexSweeper {
                 partition.continueRebuild(MAX_STEP_COPIES);
                 return true;
             }
+            partition.log.recordSweep();
             partitionId++;
             lastSequence = 0;
         }

@@ -22,6 +22,9 @@ public final class PartitionLog implements Garbage {
     /** Fewer removed entries take less than a page. */
     private static final int MIN_REBUILD_REMOVED_COUNT = 16;
 
+    /** The sweeper makes up to one pass a second. */
+    private static final int MIN_QUIET_SWEEP_COUNT = 10;
+
     private final IndexContext context;
     private final EntryArray entries;
     private final BitSet removedEntries = new BitSet(0);
@@ -34,6 +37,8 @@ public final class PartitionLog implements Garbage {
 
     private int rebuiltLength;
     private int removedCount;
+    private int sweptRemovedCount;
+    private long quietSweepCount;
     private int claimRecordCount;
     private int blobCount;
     private int damagedCount;
@@ -235,9 +240,16 @@ public final class PartitionLog implements Garbage {
         return damagedEntries.stream().filter(index -> findOlderIndex(index) < 0);
     }
 
-    /** Returns whether a rebuild is in progress, or a quarter of the entries are removed. */
+    /** Returns whether a rebuild is in progress, or a quarter of the entries are removed, or a 64th once removals have stopped. */
     boolean needsRebuild() {
-        return rebuilt != null || (removedCount >= MIN_REBUILD_REMOVED_COUNT && removedCount >= getLength() / 4);
+        int divisor = quietSweepCount < MIN_QUIET_SWEEP_COUNT ? 4 : 64;
+        return rebuilt != null || removedCount >= Math.max(MIN_REBUILD_REMOVED_COUNT, getLength() / divisor);
+    }
+
+    /** Called once in each pass of an {@link IndexSweeper}. */
+    void recordSweep() {
+        quietSweepCount = removedCount == sweptRemovedCount ? quietSweepCount + 1 : 0;
+        sweptRemovedCount = removedCount;
     }
 
     /**
