@@ -103,7 +103,9 @@ public final class NumberedBlobs {
                 .thenAccept(result -> require(
                         result.missing().isEmpty() && result.undecided().isEmpty(),
                         "missing=%d undecided=%d"
-                                .formatted(result.missing().size(), result.undecided().size())));
+                                .formatted(
+                                        result.missing().size(),
+                                        result.undecided().size())));
     }
 
     /** Returns a checksum of the digests and sizes. */
