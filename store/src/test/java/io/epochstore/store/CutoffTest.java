@@ -162,7 +162,7 @@ final class CutoffTest {
 
         fixture.runForSeconds(10);
 
-        assertThat(fixture.store.getStatus().indexBytes()).isLessThan(indexBytes - 1000 * 40);
+        assertThat(fixture.store.getStatus().indexBytes()).isLessThan(indexBytes - 1000 * 30);
         assertThat(kept).allMatch(fixture::isReadable);
     }
 

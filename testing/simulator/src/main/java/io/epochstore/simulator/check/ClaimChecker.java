@@ -164,8 +164,13 @@ final class ClaimChecker implements ClusterListener, NetworkObserver {
             return;
         }
         Digest digest = MessageChecker.getDigest(request);
+        // A ledger that has forgotten the purge accepts the blob again, and sync can bring it to a node with the old
+        // map.
+        boolean isWrittenAgain = !lostTables.isEmpty()
+                && machine.getDirectory().listClaims(digest).stream()
+                        .anyMatch(claim -> !adoption.table.hasEnded(digest, claim.namespaceId(), claim.generation()));
         Invariant.ENDED_CLAIM.require(
-                !adoption.table.isPurged(digest),
+                !adoption.table.isPurged(digest) || isWrittenAgain,
                 () -> "%s served the purged %s at epoch=%d".formatted(machine, digest, content.epoch()));
     }
 
