@@ -13,10 +13,17 @@ import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Verifies copies on request. Requests take turns by chunk, so a large blob does not delay the others. */
 final class BlobVerifier {
+    static final int MAX_BULK_TASKS = 8;
+
+    /** Leaves most of the read pool to clients' reads. */
+    private static final int MAX_CLIENT_TASKS = 4;
+
+    private static final int CLIENT_QUEUE_DEPTH = 32;
     private static final int MAX_CALLBACK_COUNT = 1 << 16;
 
     private static final class Request {
@@ -40,7 +47,8 @@ final class BlobVerifier {
     private final StoreContext context;
     private final LossDeclarations declarations;
     private final Executor executor;
-    private final int maxRunningCount;
+    private final IntSupplier maxRunningCount;
+    private final int queueDepth;
     private final Deque<Request> queue = new ArrayDeque<>();
 
     /** The latest request of each copy. Callers share it until it begins, so one blob is read once at a time. */
@@ -50,11 +58,33 @@ final class BlobVerifier {
     private int runningCount;
     private int callbackCount;
 
-    BlobVerifier(StoreContext context, LossDeclarations declarations, Executor executor, int maxRunningCount) {
+    private BlobVerifier(
+            StoreContext context,
+            LossDeclarations declarations,
+            Executor executor,
+            IntSupplier maxRunningCount,
+            int queueDepth) {
+        this.queueDepth = queueDepth;
         this.executor = executor;
         this.maxRunningCount = maxRunningCount;
         this.context = context;
         this.declarations = declarations;
+    }
+
+    /** Returns a verifier for the requests that a client waits for. */
+    static BlobVerifier createForClients(StoreContext context, LossDeclarations declarations) {
+        return new BlobVerifier(
+                context, declarations, context.executors().read(), () -> MAX_CLIENT_TASKS, CLIENT_QUEUE_DEPTH);
+    }
+
+    /** Returns a verifier that runs one task at a time while the store has small writes. See {@code journal/device-operations.md}. */
+    static BlobVerifier createForBulk(StoreContext context, LossDeclarations declarations) {
+        return new BlobVerifier(
+                context,
+                declarations,
+                context.executors().verify(),
+                () -> context.tasks().getUploadScheduler().hasSmallWrites() ? 1 : MAX_BULK_TASKS,
+                Verification.BULK_QUEUE_DEPTH);
     }
 
     /** Sets the action that precedes the verification of a missing copy. It may find the content, and then runs its argument. */
@@ -78,7 +108,8 @@ final class BlobVerifier {
         startReads();
     }
 
-    private void enqueueRequest(Digest digest, boolean acceptsTags, Consumer<CopyState> callback) {
+    /** As {@link #verifyBlob}, but the read may wait for {@link #startReads}. */
+    void enqueueRequest(Digest digest, boolean acceptsTags, Consumer<CopyState> callback) {
         Copy copy = context.index().findCopy(digest);
         if (copy == null || !copy.isMissing() || callbackCount >= MAX_CALLBACK_COUNT) {
             enqueueCopy(copy, acceptsTags, callback);
@@ -131,8 +162,8 @@ final class BlobVerifier {
         return request;
     }
 
-    private void startReads() {
-        while (runningCount < maxRunningCount && !queue.isEmpty()) {
+    void startReads() {
+        while (runningCount < maxRunningCount.getAsInt() && !queue.isEmpty()) {
             if (context.tasks().isClosing()) {
                 completeRequest(queue.removeFirst(), CopyState.PENDING);
             } else {
@@ -155,17 +186,18 @@ final class BlobVerifier {
         List<Verification> verifications =
                 batch.stream().map(this::getOrCreateVerification).toList();
         runningCount++;
-        context.tasks().submit(executor, () -> Verification.verifyNextChunks(context.disk(), verifications), _ -> {
-            for (int index = 0; index < batch.size(); index++) {
-                if (verifications.get(index).isDone()) {
-                    completeRequest(batch.get(index), applyResult(verifications.get(index)));
-                } else {
-                    queue.add(batch.get(index));
-                }
-            }
-            runningCount--;
-            startReads();
-        });
+        context.tasks()
+                .submit(executor, () -> Verification.verifyNextChunks(context.disk(), verifications, queueDepth), _ -> {
+                    for (int index = 0; index < batch.size(); index++) {
+                        if (verifications.get(index).isDone()) {
+                            completeRequest(batch.get(index), applyResult(verifications.get(index)));
+                        } else {
+                            queue.add(batch.get(index));
+                        }
+                    }
+                    runningCount--;
+                    startReads();
+                });
     }
 
     private Verification getOrCreateVerification(Request request) {

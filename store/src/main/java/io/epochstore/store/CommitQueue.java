@@ -36,6 +36,7 @@ final class CommitQueue {
     private final CommitRangeWriter rangeWriter;
     private @Nullable ActiveSegment activeSegment;
     private @Nullable Batch runningBatch;
+    private @Nullable Runnable pacedTask;
     private long queuedBytes;
     private long nextSequence;
     private boolean isSealRequested;
@@ -44,7 +45,10 @@ final class CommitQueue {
         this.context = context;
         this.checkpointSaver = checkpointSaver;
         pendingWrites = new PendingWrites(context.index(), fences);
-        pacer = new BatchPacer(context.loop(), this::flushQueue);
+        pacer = new BatchPacer(context.loop(), () -> {
+            runPacedTask();
+            flushQueue();
+        });
         rangeWriter = new CommitRangeWriter(context);
         nextSequence = context.index().findUnusedSequence();
     }
@@ -97,6 +101,15 @@ final class CommitQueue {
         acceptWrite(write, callback);
         queue.add(write);
         requestBatch();
+    }
+
+    /**
+     * Runs {@code task} when the next batch is due, so that its device requests and wake-ups coincide with the batch's. It
+     * replaces a task that has not run. A slow batch does not delay it.
+     */
+    void runWithNextBatch(Runnable task) {
+        pacedTask = task;
+        pacer.requestBatch(getQueuedItemCount());
     }
 
     void awaitWrites(Runnable callback) {
@@ -207,6 +220,14 @@ final class CommitQueue {
     /** A large write counts as several items, since it fills a batch sooner. */
     private int getQueuedItemCount() {
         return Math.max(queue.size(), (int) (queuedBytes / BYTES_PER_PACED_ITEM));
+    }
+
+    private void runPacedTask() {
+        Runnable task = pacedTask;
+        pacedTask = null;
+        if (task != null) {
+            task.run();
+        }
     }
 
     private void flushQueue() {

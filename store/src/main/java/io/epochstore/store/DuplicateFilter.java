@@ -7,8 +7,10 @@ import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.TagKey;
 import io.epochstore.store.index.CopyState;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,7 @@ final class DuplicateFilter {
     private final LossDeclarations declarations;
     private final SequencedSet<Long> runningReadIds = new LinkedHashSet<>();
     private final Deque<Fence> fences = new ArrayDeque<>();
+    private final List<Duplicate> unverifiedDuplicates = new ArrayList<>();
     private long lastReadId;
     private long queuedBytes;
 
@@ -54,6 +57,13 @@ final class DuplicateFilter {
     void awaitWrites(Runnable callback) {
         fences.add(new Fence(lastReadId, callback));
         advanceFences();
+    }
+
+    private void startVerifications() {
+        List<Duplicate> duplicates = List.copyOf(unverifiedDuplicates);
+        unverifiedDuplicates.clear();
+        duplicates.forEach(duplicate -> verifier.enqueueRequest(duplicate.digest, true, duplicate::acceptState));
+        verifier.startReads();
     }
 
     private void advanceFences() {
@@ -96,10 +106,13 @@ final class DuplicateFilter {
                 claimResult = result;
                 completeIfDone();
             });
-            verifier.verifyBlob(digest, state -> {
-                verifiedState = state;
-                completeIfDone();
-            });
+            unverifiedDuplicates.add(this);
+            commits.runWithNextBatch(DuplicateFilter.this::startVerifications);
+        }
+
+        void acceptState(CopyState state) {
+            verifiedState = state;
+            completeIfDone();
         }
 
         private void completeIfDone() {

@@ -44,7 +44,7 @@ public final class LocalStore implements Closeable {
         StoreExecutors executors = new StoreExecutors(
                 createPool(createFactory(options.nodeName() + "-commit-"), 1),
                 createPool(createFactory(options.nodeName() + "-read-"), READ_THREAD_COUNT),
-                createPool(createFactory(options.nodeName() + "-verify-"), SegmentStore.MAX_BULK_VERIFICATION_TASKS),
+                createPool(createFactory(options.nodeName() + "-verify-"), BlobVerifier.MAX_BULK_TASKS),
                 createPool(
                         ThreadPriority.createLowPriorityFactory(createFactory(options.nodeName() + "-bulk-")),
                         READ_THREAD_COUNT),

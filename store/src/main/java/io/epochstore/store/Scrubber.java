@@ -152,7 +152,8 @@ final class Scrubber {
         context.tasks()
                 .submit(
                         context.executors().background(),
-                        () -> Verification.verifyNextChunks(context.disk(), verifications),
+                        () -> Verification.verifyNextChunks(
+                                context.disk(), verifications, Verification.BULK_QUEUE_DEPTH),
                         verified -> completeStep(verified, startNanos));
     }
 

@@ -45,11 +45,6 @@ import org.jspecify.annotations.Nullable;
 public final class SegmentStore implements BlobStore {
     private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Leaves most of the read pool to clients' reads. */
-    private static final int MAX_VERIFICATION_TASKS = 4;
-
-    static final int MAX_BULK_VERIFICATION_TASKS = 8;
-
     private final UUID storeId;
     private final StoreContext context;
     private final BlobIndex index;
@@ -130,8 +125,8 @@ public final class SegmentStore implements BlobStore {
         });
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new FileHandles(context);
-        verifier = new BlobVerifier(context, declarations, executors.read(), MAX_VERIFICATION_TASKS);
-        bulkVerifier = new BlobVerifier(context, declarations, executors.verify(), MAX_BULK_VERIFICATION_TASKS);
+        verifier = BlobVerifier.createForClients(context, declarations);
+        bulkVerifier = BlobVerifier.createForBulk(context, declarations);
         history = new VerificationHistory(context);
         scrubber = new Scrubber(
                 context,

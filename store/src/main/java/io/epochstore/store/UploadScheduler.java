@@ -42,6 +42,11 @@ final class UploadScheduler {
         }
     }
 
+    /** Whether the store has had a small write within the last second. */
+    boolean hasSmallWrites() {
+        return loop.readNanos() - lastSmallWriteNanos < SMALL_WRITE_TIMEOUT_NANOS;
+    }
+
     /** Writes start in the order of these calls. */
     void scheduleWrite(UploadWrite write) {
         waiters.add(new Waiter(write, loop.readNanos()));
@@ -56,8 +61,8 @@ final class UploadScheduler {
     private void startWrites() {
         long nowNanos = loop.readNanos();
         while (!waiters.isEmpty()) {
-            boolean isYielding = nowNanos - lastSmallWriteNanos < SMALL_WRITE_TIMEOUT_NANOS
-                    && nowNanos - waiters.getFirst().startNanos() < MAX_WAIT_NANOS;
+            boolean isYielding =
+                    hasSmallWrites() && nowNanos - waiters.getFirst().startNanos() < MAX_WAIT_NANOS;
             if (isYielding && runningCount > 0) {
                 return;
             }

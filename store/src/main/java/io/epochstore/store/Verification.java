@@ -14,6 +14,7 @@ import io.epochstore.store.format.TagKey;
 import io.epochstore.store.index.CopyState;
 import java.io.IOException;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,7 +33,14 @@ final class Verification {
     /** Reading this many bytes between two records costs less than a second request. */
     private static final int MAX_GAP_BYTES = 16 << 10;
 
+    /** The reads in flight of a task that no client waits for. Each round trip of a commit waits behind them. */
+    static final int BULK_QUEUE_DEPTH = 4;
+
     private static final int TAGS_PER_READ = 256;
+
+    private static final Comparator<Verification> DISK_ORDER = Comparator.<Verification>comparingInt(
+                    verification -> verification.copy.segmentId())
+            .thenComparingLong(Verification::getRecordStart);
 
     final Copy copy;
 
@@ -75,9 +83,9 @@ final class Verification {
         return result != null;
     }
 
-    /** Verifies the next chunk of each copy, in the order of each file, and adjacent records with one read. Blocks, and returns {@code verifications}. */
-    static List<Verification> verifyNextChunks(Disk disk, List<Verification> verifications) {
-        verifications.stream()
+    /** Verifies the next chunk of each copy, in the order of each file, and adjacent records with one read. Has up to {@code queueDepth} reads in flight. Blocks, and returns {@code verifications}. */
+    static List<Verification> verifyNextChunks(Disk disk, List<Verification> verifications, int queueDepth) {
+        verifyScatteredRecords(disk, verifications, queueDepth).stream()
                 .collect(Collectors.groupingBy(
                         verification -> verification.copy.getFileName(), LinkedHashMap::new, Collectors.toList()))
                 .forEach((fileName, fileVerifications) -> {
@@ -112,17 +120,42 @@ final class Verification {
         return Objects.requireNonNull(result);
     }
 
-    private static void verifyRecords(DiskFile file, List<Verification> verifications) {
-        List<Verification> sorted = verifications.stream()
-                .sorted(Comparator.comparingLong(Verification::getRecordStart))
-                .toList();
+    /** Verifies the small records that have no neighbor among {@code verifications} with concurrent reads, and returns the rest. */
+    private static List<Verification> verifyScatteredRecords(
+            Disk disk, List<Verification> verifications, int queueDepth) {
+        List<Verification> sorted = new ArrayList<>(verifications);
+        sorted.sort(DISK_ORDER);
+        List<Verification> scattered = new ArrayList<>();
+        List<Disk.Range> ranges = new ArrayList<>();
+        for (int index = 0; index < sorted.size(); index++) {
+            Verification verification = sorted.get(index);
+            Copy copy = verification.copy;
+            if (!copy.hasOwnFile()
+                    && copy.size() <= Limits.MAX_INLINE_BYTES
+                    && (index == 0 || !sorted.get(index - 1).isFollowedBy(verification))
+                    && (index == sorted.size() - 1 || !verification.isFollowedBy(sorted.get(index + 1)))) {
+                scattered.add(verification);
+                ranges.add(new Disk.Range(copy.getFileName(), copy.offset(), (int) copy.getDiskBytes()));
+            }
+        }
+        disk.tryReadUncached(
+                ranges, queueDepth, (bytes, index) -> scattered.get(index).verifyRecord(null, bytes, 0));
+        sorted.removeIf(Verification::isDone);
+        return sorted;
+    }
+
+    /** Whether the record of {@code next} is so close after this one in the same file that they share a read. */
+    private boolean isFollowedBy(Verification next) {
+        long gapBytes = next.getRecordStart() - getRecordEnd();
+        return next.copy.segmentId() == copy.segmentId() && gapBytes >= 0 && gapBytes <= MAX_GAP_BYTES;
+    }
+
+    /** {@code sorted} is in {@link #DISK_ORDER}. */
+    private static void verifyRecords(DiskFile file, List<Verification> sorted) {
         for (int first = 0, end; first < sorted.size(); first = end) {
             long start = sorted.get(first).getRecordStart();
             for (end = first + 1; end < sorted.size(); end++) {
-                long gapBytes =
-                        sorted.get(end).getRecordStart() - sorted.get(end - 1).getRecordEnd();
-                if (gapBytes < 0
-                        || gapBytes > MAX_GAP_BYTES
+                if (!sorted.get(end - 1).isFollowedBy(sorted.get(end))
                         || sorted.get(end).getRecordEnd() - start > DiskFile.MAX_LENT_BYTES) {
                     break;
                 }
@@ -161,8 +194,8 @@ final class Verification {
         return chunkIndex == RecordFormat.countChunks(copy.size()) - 1;
     }
 
-    /** Verifies the record of the next chunk, which is at {@code offset} of {@code bytes}. */
-    private void verifyRecord(DiskFile file, Payload bytes, int offset) {
+    /** Verifies the record of the next chunk, which is at {@code offset} of {@code bytes}. A record in a segment needs no {@code file}. */
+    private void verifyRecord(@Nullable DiskFile file, Payload bytes, int offset) {
         int headerBytes = copy.type().getHeaderBytes();
         RecordFormat.Header header = context.format()
                 .parseChunkHeader(
@@ -176,8 +209,8 @@ final class Verification {
         }
     }
 
-    private @Nullable ChunkTag findStoredTag(DiskFile file, RecordFormat.Header header) {
-        if (header.type() != RecordType.TAGGED_CHUNK) {
+    private @Nullable ChunkTag findStoredTag(@Nullable DiskFile file, RecordFormat.Header header) {
+        if (file == null || header.type() != RecordType.TAGGED_CHUNK) {
             return header.tag();
         }
         if (chunkIndex >= firstTagIndex + tags.size()) {

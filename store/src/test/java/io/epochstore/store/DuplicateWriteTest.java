@@ -2,16 +2,25 @@ package io.epochstore.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
 import io.epochstore.store.format.FileNames;
+import io.epochstore.store.format.RecordFormat;
 import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk.RecordPart;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -60,6 +69,58 @@ final class DuplicateWriteTest {
         assertThat(fixture.writeBlob(blob)).isEqualTo(WriteResult.OK);
 
         assertThat(fixture.listFilesWithBlob(blob)).hasSize(1);
+    }
+
+    @Test
+    void concurrentReadsOfRealDiskFindEachCorruptCopy(@TempDir Path directory) throws IOException {
+        StoreOptions options = StoreOptions.createDefault(StoreFixture.TINY.clusterId(), "node-1");
+        try (var real = new RealStoreFixture(directory, options, StoreFixture.PARTITION_BITS)) {
+            List<TestBlob> blobs = IntStream.range(0, 400)
+                    .mapToObj(_ -> TestBlob.createRandom(fixture.random, 5000))
+                    .toList();
+            real.writeBlobs(blobs);
+            // They are too far apart to share a read.
+            List<TestBlob> duplicates = IntStream.range(0, 40)
+                    .mapToObj(index -> blobs.get(10 * index))
+                    .toList();
+            long recordBytes = RecordFormat.countDiskBytes(5000);
+            Path segmentFile = directory.resolve(FileNames.formatSegment(1));
+            try (FileChannel channel = FileChannel.open(segmentFile, StandardOpenOption.WRITE)) {
+                channel.write(ByteBuffer.allocate(16), 70 * recordBytes + 4000);
+                channel.write(ByteBuffer.allocate(16), 390 * recordBytes);
+            }
+
+            assertThat(real.writeBlobs(duplicates)).containsOnly(WriteResult.OK);
+
+            assertThat(Files.size(segmentFile)).isEqualTo(402 * recordBytes);
+            for (TestBlob blob : duplicates) {
+                var found = (ReadResult.Found) real.readRange(blob.digest(), 0, Integer.MAX_VALUE);
+                assertThat(StoreFixture.takeBytes(found)).isEqualTo(blob.content());
+            }
+        }
+    }
+
+    @Test
+    void duplicatesShareTasksAndBulkVerificationYieldsToThem() {
+        List<Runnable> bulkTasks = new ArrayList<>();
+        List<Runnable> readTasks = new ArrayList<>();
+        fixture.executorFactory =
+                executor -> new StoreExecutors(executor, readTasks::add, bulkTasks::add, executor, executor, executor);
+        fixture.restart();
+        List<Digest> largeDigests = fixture.storeBlobs(4, Limits.CHUNK_BYTES).stream()
+                .map(TestBlob::digest)
+                .toList();
+        List<TestBlob> blobs = fixture.storeBlobs(20, 100);
+
+        blobs.forEach(blob -> blob.submitTo(fixture.store, _ -> {}));
+        fixture.store.verifyBlobs(largeDigests, (_, _) -> {});
+        fixture.runForSeconds(2);
+        assertThat(readTasks).hasSize(1);
+        assertThat(bulkTasks).hasSize(1);
+
+        bulkTasks.removeFirst().run();
+        fixture.runForSeconds(1);
+        assertThat(bulkTasks).hasSize(3);
     }
 
     @Test

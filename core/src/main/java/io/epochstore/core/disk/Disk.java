@@ -1,9 +1,11 @@
 package io.epochstore.core.disk;
 
+import io.epochstore.core.Payload;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /**
  * A root directory and one level of subdirectories, whose files are named {@code DIRECTORY/FILE}. Every method may block,
@@ -30,6 +32,15 @@ public interface Disk {
 
     /** Opens an existing file read-only, or throws {@link java.nio.file.NoSuchFileException}. */
     DiskFile openFile(String name) throws IOException;
+
+    /** A part of a file. */
+    record Range(String fileName, long position, int length) {}
+
+    /**
+     * Reads {@code ranges}, up to {@code queueDepth} at once, past the page cache, and lends each to {@code consumer} with its index, in any order. It
+     * may skip any range, and skips those that fail, so the caller must read the rest through {@link #openFile}.
+     */
+    default void tryReadUncached(List<Range> ranges, int queueDepth, ObjIntConsumer<Payload> consumer) {}
 
     /** Opens a file for reading and writing. It is created empty if it does not exist. */
     DiskFile openOrCreateFile(String name) throws IOException;

@@ -27,7 +27,7 @@ public final class CFunction {
         @SuppressWarnings("restricted")
         static final MethodHandle HANDLE = Linker.nativeLinker()
                 .downcallHandle(
-                        FunctionDescriptor.of(ValueLayout.JAVA_INT, WORD, WORD, WORD, WORD, WORD),
+                        FunctionDescriptor.of(ValueLayout.JAVA_INT, WORD, WORD, WORD, WORD, WORD, WORD),
                         Linker.Option.captureCallState("errno"));
 
         static final MemoryLayout STATE_LAYOUT = Linker.Option.captureStateLayout();
@@ -48,12 +48,12 @@ public final class CFunction {
                 && address.address() != 0;
     }
 
-    /** Returns the function's result, or the negated {@code errno} if that result is negative. */
+    /** Returns the function's result, or the negated {@code errno} if that result is negative. A sixth argument is 0. */
     public int call(long first, long second, long third, long fourth, long fifth) {
         MemorySegment state = Downcall.STATE.get();
         int result;
         try {
-            result = (int) Downcall.HANDLE.invokeExact(address, state, first, second, third, fourth, fifth);
+            result = (int) Downcall.HANDLE.invokeExact(address, state, first, second, third, fourth, fifth, 0L);
         } catch (Throwable e) {
             throw new IllegalStateException("cannot call " + name, e);
         }

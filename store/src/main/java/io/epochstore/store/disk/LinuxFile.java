@@ -26,9 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A file that uses the system calls which Java lacks: non-blocking reads, direct writes, hole punching and cache advice. */
 final class LinuxFile implements DiskFile {
-    private static final int O_RDONLY_CLOEXEC = 0x80000;
+    static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int O_RDWR_CLOEXEC = 0x2 | O_RDONLY_CLOEXEC;
-    private static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
+    static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
     private static final int RWF_NOWAIT = 0x8;
     private static final int FADV_RANDOM = 1;
     private static final int FADV_DONTNEED = 4;
@@ -59,7 +59,7 @@ final class LinuxFile implements DiskFile {
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::acquire);
 
     /** Aligned buffers for direct writes. Few threads write at once, so these are fewer than one for each thread. */
-    private static final BufferPool DIRECT_BUFFERS =
+    static final BufferPool DIRECT_BUFFERS =
             new BufferPool(DIRECT_UNIT_BYTES, BLOCK_BYTES, TimeUnit.SECONDS.toNanos(3));
 
     /** One thread's native memory. */

@@ -1,5 +1,6 @@
 package io.epochstore.store.disk;
 
+import io.epochstore.core.Payload;
 import io.epochstore.core.RefusedDirectoryException;
 import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.Disk;
@@ -30,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,6 +122,13 @@ public final class LocalDisk implements Disk, Closeable {
     @Override
     public DiskFile openFile(String name) throws IOException {
         return openExistingFile(name, false);
+    }
+
+    @Override
+    public void tryReadUncached(List<Range> ranges, int queueDepth, ObjIntConsumer<Payload> consumer) {
+        if (isNative && !ranges.isEmpty()) {
+            ConcurrentReader.readRanges(directory, ranges, queueDepth, consumer);
+        }
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
+import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.store.format.FileNames;
@@ -23,7 +24,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.FutureTask;
@@ -115,6 +118,33 @@ final class LocalDiskTest {
                         .isInstanceOf(EOFException.class);
             }
         }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void readsRangesConcurrentlyAndSkipsThoseThatFail() throws IOException {
+        byte[] content = new byte[(3 << 20) + 7];
+        new SplittableRandom(1).nextBytes(content);
+        List<Disk.Range> ranges = List.of(
+                new Disk.Range("data", 4095, 2),
+                new Disk.Range("absent", 0, 1),
+                new Disk.Range("data", content.length - 3, 4),
+                new Disk.Range("data", 0, content.length),
+                new Disk.Range("data", content.length - 3, 3),
+                new Disk.Range("other", 1, 1),
+                new Disk.Range("data", 10_000, 70_000));
+        Map<Integer, byte[]> bytesByIndex = new HashMap<>();
+        try (LocalDisk disk = LocalDisk.open(directory)) {
+            Files.write(directory.resolve("data"), content);
+            Files.write(directory.resolve("other"), new byte[] {7, 8});
+            disk.tryReadUncached(ranges, 2, (bytes, index) -> bytesByIndex.put(index, bytes.toArray()));
+        }
+        assumeTrue(!bytesByIndex.isEmpty(), "the system has no asynchronous direct reads");
+        assertThat(bytesByIndex).containsOnlyKeys(0, 4, 5, 6);
+        assertThat(bytesByIndex.get(0)).containsExactly(content[4095], content[4096]);
+        assertThat(bytesByIndex.get(4)).isEqualTo(Arrays.copyOfRange(content, content.length - 3, content.length));
+        assertThat(bytesByIndex.get(5)).containsExactly(8);
+        assertThat(bytesByIndex.get(6)).isEqualTo(Arrays.copyOfRange(content, 10_000, 80_000));
     }
 
     @ParameterizedTest(name = "prefersNative={0}")
