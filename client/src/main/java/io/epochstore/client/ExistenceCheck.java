@@ -42,8 +42,11 @@ final class ExistenceCheck extends LookupOperation {
     /** How long a pending answer or a newer map is awaited before a write is completed, which costs far more. */
     private static final long COMPLETION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** The timeout of a request for which a node may read large copies. */
-    private static final long LARGE_COPY_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+    /** Long, since all replicas are asked at once, a late answer still counts, and a node may have to read large copies. */
+    private static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+    /** A check of this many digests reads the ledger's epoch from its start, since one more request hardly adds to its cost. */
+    private static final int MIN_DIGESTS_FOR_PREFETCH = 4;
 
     private static final class Entry {
         final Digest digest;
@@ -57,6 +60,16 @@ final class ExistenceCheck extends LookupOperation {
 
         /** R10: whether the check reads no content so far, and so needs the acknowledgments of all three members. */
         boolean needsAllMembers;
+
+        /** How long the check had run when two members had acknowledged without a verification, or 0. */
+        long quorumNanos;
+
+        /** The answers from before the check began to verify. The third member's may still arrive first. */
+        @Nullable
+        ReplicaAnswers unverifiedAnswers;
+
+        /** Whether a write could achieve more than asking again: a member has answered without acknowledging, or works but cannot answer. */
+        boolean needsCompletion;
 
         Entry(Digest digest) {
             this.digest = digest;
@@ -119,9 +132,13 @@ final class ExistenceCheck extends LookupOperation {
         }
         boolean mayOmitContent = routedNamespace.hasRetention()
                 && (evidence == Evidence.CONTENT || evidence == Evidence.CONTENT_WITHOUT_MAJORITY);
+        if (entries.size() >= MIN_DIGESTS_FOR_PREFETCH && entries.getFirst().answers == null) {
+            getFreshEpochRead().requestEpoch(firstRoute, index -> !firstRoute.isAvoided(index));
+        }
         for (Entry entry : entries) {
             if (entry.isOpen && (entry.answers == null || !entry.answers.followMap(context.router))) {
                 entry.needsAllMembers = mayOmitContent && (entry.answers == null || entry.needsAllMembers);
+                entry.needsCompletion = false;
                 entry.answers = new ReplicaAnswers(Objects.requireNonNull(context.router.findRoute(entry.digest)));
             }
             advanceEntry(entry);
@@ -138,7 +155,27 @@ final class ExistenceCheck extends LookupOperation {
                 entry.answers.resetFailures();
             }
         }
+        List<Entry> lateEntries =
+                entries.stream().filter(this::isThirdMemberLate).toList();
+        if (!lateEntries.isEmpty()
+                && (mayCompleteEarly || context.router.getHedgePolicy().tryAcquireHedge())) {
+            lateEntries.forEach(ExistenceCheck::startVerification);
+        }
         advance();
+    }
+
+    private boolean isThirdMemberLate(Entry entry) {
+        return entry.isOpen
+                && entry.needsAllMembers
+                && entry.quorumNanos > 0
+                && context.loop.readNanos() - startNanos >= 2 * entry.quorumNanos;
+    }
+
+    private static void startVerification(Entry entry) {
+        entry.needsAllMembers = false;
+        entry.needsCompletion = false;
+        entry.unverifiedAnswers = entry.answers;
+        entry.answers = new ReplicaAnswers(Objects.requireNonNull(entry.answers).route);
     }
 
     /** The verification of a large blob ends by the deadline of its write, which grows with the size. */
@@ -159,11 +196,14 @@ final class ExistenceCheck extends LookupOperation {
         if (!entry.isOpen || answers == null || namespace == null) {
             return;
         }
-        if (entry.needsAllMembers
-                ? answers.countAnswers(Answer.ACKNOWLEDGED) == ReplicaSet.SIZE
-                : answers.provesSaved()) {
+        ReplicaAnswers unverified = entry.unverifiedAnswers;
+        if ((entry.needsAllMembers ? hasAllAcknowledgments(answers) : answers.provesSaved())
+                || (unverified != null && hasAllAcknowledgments(unverified))) {
             decideEntry(entry, Verdict.SAVED);
             return;
+        }
+        if (entry.quorumNanos == 0 && answers.provesSaved()) {
+            entry.quorumNanos = Math.max(1, context.loop.readNanos() - startNanos);
         }
         Peer holder = answers.findPeer(Answer.ACKNOWLEDGED);
         holder = holder == null ? answers.findPeer(Answer.HELD) : holder;
@@ -172,24 +212,23 @@ final class ExistenceCheck extends LookupOperation {
             return;
         }
 
-        enqueueQueries(entry, answers, isStalled());
-        boolean isAnswerOrMapPending = answers.expectsPromptAnswer()
-                || context.router.isMapBehind()
-                || routedEpoch != context.router.getEpoch();
+        enqueueQueries(entry, answers, isStalled() || !hasPromptQuorum(answers.route));
+        boolean isMapPending = context.router.isMapBehind() || routedEpoch != context.router.getEpoch();
         // Under overload every answer is late, and completions would add a read and a write for each digest.
-        if (entry.isCompleting || (mayCompleteEarly ? answers.isQueuedAtWorkingNode() : isAnswerOrMapPending)) {
+        if (entry.isCompleting || isAnswerExpected(answers) || (isMapPending && !mayCompleteEarly)) {
             return;
         }
         if (holder != null && answers.expectsPromptAnswer() && prefersAnswerToCompletions()) {
             return;
         }
         if (holder != null && entry.needsAllMembers) {
-            entry.needsAllMembers = false;
-            entry.answers = new ReplicaAnswers(answers.route);
+            startVerification(entry);
             advanceEntry(entry);
         } else if (holder != null) {
-            entry.isCompleting = true;
-            queuedCompletions.addLast(new Completion(entry, holder));
+            entry.isCompleting = entry.needsCompletion && (unverified == null || !isAnswerExpected(unverified));
+            if (entry.isCompleting) {
+                queuedCompletions.addLast(new Completion(entry, holder));
+            }
         } else if (mayCompleteEarly && answers.getProof().isCoverUnattainable()) {
             // Only an operator can end this state, and the caller's upload need not wait for the deadline.
             decideEntry(entry, Verdict.UNDECIDED);
@@ -203,6 +242,22 @@ final class ExistenceCheck extends LookupOperation {
     private boolean prefersAnswerToCompletions() {
         return remainingCount > MAX_CONCURRENT_COMPLETIONS
                 && context.loop.readNanos() - startNanos < REQUEST_TIMEOUT_NANOS;
+    }
+
+    private boolean isAnswerExpected(ReplicaAnswers answers) {
+        return mayCompleteEarly ? answers.isQueuedAtWorkingNode() : answers.expectsPromptAnswer();
+    }
+
+    private static boolean hasAllAcknowledgments(ReplicaAnswers answers) {
+        return answers.countAnswers(Answer.ACKNOWLEDGED) == ReplicaSet.SIZE;
+    }
+
+    private static boolean hasPromptQuorum(Route route) {
+        int promptCount = 0;
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            promptCount += route.isAvoided(index) ? 0 : 1;
+        }
+        return promptCount >= ReplicaSet.WRITE_QUORUM;
     }
 
     private void enqueueQueries(Entry entry, ReplicaAnswers answers, boolean includesAvoided) {
@@ -246,7 +301,7 @@ final class ExistenceCheck extends LookupOperation {
                                     group.shouldVerify(),
                                     isLeaseOptional,
                                     evidence != Evidence.CONTENT_ALWAYS && !routedNamespace.hasRetention()),
-                            isLeaseOptional ? LARGE_COPY_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS,
+                            CHECK_TIMEOUT_NANOS,
                             response -> handleResponse(queries, response));
         });
         unsentQueries.clear();
@@ -286,7 +341,16 @@ final class ExistenceCheck extends LookupOperation {
                         convertToAnswer(accepted.holdings().get(index)),
                         accepted.epoch());
             }
-            advanceEntry(digestQuery.entry());
+            Entry entry = digestQuery.entry();
+            if (answers.equals(entry.answers) && digestQuery.peerIndex() < ReplicaSet.SIZE) {
+                entry.needsCompletion |= accepted != null
+                        ? accepted.holdings().get(index) != Holding.ACKNOWLEDGED
+                        : context.loop.readNanos() - startNanos >= CHECK_TIMEOUT_NANOS
+                                && answers.route
+                                        .getPeer(digestQuery.peerIndex())
+                                        .hasAnsweredRecently();
+            }
+            advanceEntry(entry);
         }
         sendRequests();
         if (!isFinished() && routedEpoch != context.router.getEpoch()) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.BlobRequest.Put;
@@ -13,6 +14,7 @@ import io.epochstore.core.message.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -97,6 +99,49 @@ class ExistenceCheckTest {
         assertThat(cluster.findMissing(List.of(digest, ABSENT)))
                 .isEqualTo(new ExistenceResult.Checked(List.of(ABSENT), List.of()));
         assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(5));
+    }
+
+    @Test
+    void asksAvoidedMembersInsteadOfWritingToThem() {
+        Digest digest = cluster.storeBlob(createContent(1, 10), 1, 2, 3);
+        cluster.suspectedNodeIds.addAll(List.of(1, 2));
+
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
+
+        assertThat(cluster.countRequests(BlobRequest.Write.class)).isZero();
+    }
+
+    @Test
+    void asksOverloadedMembersAgainInsteadOfWritingToThem() {
+        Digest digest = cluster.storeBlob(createContent(1, 10), 1, 2, 3);
+        cluster.failRequests(BlobRequest.CheckDigests.class, ErrorCode.OVERLOADED, 1, 2);
+        cluster.scheduler.schedule(Duration.ofSeconds(1).toNanos(), () -> cluster.getReplica(2).override = _ -> null);
+
+        assertThat(cluster.findMissing(List.of(digest))).isEqualTo(ALL_SAVED);
+
+        assertThat(cluster.countRequests(BlobRequest.Write.class)).isZero();
+    }
+
+    @Test
+    void countsAnswersThatTakeTwoSeconds() {
+        List.of(1, 2, 3)
+                .forEach(nodeId -> cluster.delayResponses(
+                        nodeId, request -> Duration.ofSeconds(request instanceof BlobRequest.CheckDigests ? 2 : 0)));
+
+        assertThat(cluster.findMissing(List.of(ABSENT)))
+                .isEqualTo(new ExistenceResult.Checked(List.of(ABSENT), List.of()));
+    }
+
+    @Test
+    void provesSeveralDigestsAbsentInOneRoundTrip() {
+        List.of(1, 2, 3).forEach(nodeId -> cluster.delayResponses(nodeId, _ -> Duration.ofMillis(20)));
+        List<Digest> digests = IntStream.range(0, 4)
+                .mapToObj(index -> new Digest(index, 0, 0, 0))
+                .toList();
+
+        assertThat(cluster.findMissing(digests)).isEqualTo(new ExistenceResult.Checked(digests, List.of()));
+
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(30));
     }
 
     @Test

@@ -119,6 +119,18 @@ class NamespaceTest {
     }
 
     @Test
+    void checkInAnExpiringNamespaceVerifiesTwoCopiesInsteadOfAwaitingASlowMember() {
+        publishNamespace(SHOW.withRetention(1));
+        cluster.storeBlob(CONTENT, 1, 2, 3);
+        cluster.delayResponses(3, _ -> Duration.ofMillis(150));
+
+        assertThat(checkBlob(Evidence.CONTENT)).isEqualTo(new ExistenceResult.Checked(List.of(), List.of()));
+
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(20));
+        assertThat(listRequests(CheckDigests.class)).anyMatch(CheckDigests::shouldVerify);
+    }
+
+    @Test
     void checkInAnExpiringNamespaceVerifiesTwoCopies() {
         publishNamespace(SHOW.withRetention(1));
         Digest digest = cluster.storeBlob(CONTENT, 1, 2);
