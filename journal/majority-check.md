@@ -100,3 +100,32 @@ take 0.5 to 7 s. The check turned that delay into a refusal in three ways:
 | The timeout of 1 s included the loop's own delay, and could run before the answers were read | `SlowNodeTest` got `NO_QUORUM` after a pause of 1.2 s | A write also waits for 4 runs of the timer |
 
 A write still needs answers to a probe sent after its arrival, so P9 is unchanged. The changes were not measured separately on machines.
+
+## Direct probes up to 300 nodes, and spacing by need
+
+On 240 machines a write waited 25 ms for the majority and 7 for the disk, and each ledger machine sent 50,000 packets a second at any load. The rate was fixed, whatever the members could
+take, and a relay put a second round trip and two passes through a third machine's loop into every check.
+
+| Change | Reason |
+|---|---|
+| No relays while each node can probe every 10 ms | Half of that spacing costs no more than the relay, and a probe takes fewer datagrams than it did at 1 ms through groups of 3 |
+| The spacing is at least half the round trip | Queues at the members or in the node now lower the rate |
+| A write's probe may wait for two thirds of the mean disk wait, less the round trip | It need not return before the fsync |
+| A miss may be one probe ahead of the budget | It waits for nothing else |
+| A node counts each member's answer as it arrives | Answers to different probes can form the majority |
+| `majority_probe_rate` falls from 40,000 to 30,000 | A guess at headroom. The members' real limit is not known |
+
+P9 is unchanged: only the time at which a probe is sent differs. Simulated with 240 nodes, 5 members and 330 checks a second on each node, of which one in 12 is a miss's. A message takes 0.5 to 1.5 ms, and 3% take up to 30 ms more.
+Latencies include the client's round trip, and no disk; p50; p90 in ms, one seed.
+
+| Case | Datagrams a second: all; at a member | Write | Miss |
+|---|---|---|---|
+| Relays | 452,000; 35,700 | 6.6; 8.8 | 6.6; 8.8 |
+| Direct | 287,000; 28,700 | 7.6; 12.1 | 4.4; 6.8 |
+| Relays, members that take 35,000 a second | 449,000; 35,800 | 16.8; 22.6 | 16.7; 22.6 |
+| Direct, the same | 287,000; 28,700 | 7.6; 11.8 | 4.3; 6.5 |
+| Relays, nodes paused for 1 to 4 ms at a time and a tenth of them for 5 to 20 | 355,000; 26,800 | 9.3; 21.2 | 9.0; 20.6 |
+| Direct, the same | 263,000; 26,300 | 9.7; 20.3 | 5.6; 14.2 |
+
+So a write gains only if the members were saturated, and otherwise loses up to 1 ms, which a disk of 7 ms hides. Saturation fits the fleet's constant wait and packet rate, but is not proved. The setting can be changed
+during a run to tell. What stands in the way: a probe must follow the write, so the wait is a round trip and half the spacing, and the members' rate is inversely proportional to that spacing.

@@ -151,6 +151,7 @@ public final class StorageNode implements RequestHandler {
         acknowledger = new WriteAcknowledger(context, majorityCheck, confirmedCopies, writeMeter, latencyNanos -> {
             sync.recordWriteLatency(latencyNanos);
             uploadPacer.recordWriteLatency(latencyNanos);
+            majorityCheck.recordDiskWait(latencyNanos);
         });
         writeHandler = new WriteHandler(context, majorityCheck, uploads, acknowledger, retryMeter);
         forwarder = new WriteForwarder(context, this);

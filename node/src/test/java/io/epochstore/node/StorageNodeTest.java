@@ -308,6 +308,8 @@ class StorageNodeTest extends NodeTestBase {
     void substituteCopiesNewWritesOnlyAndNeverReports() {
         call(1, new Put(firstEpoch, DIGEST, CONTENT));
         waitUntil(() -> holds(0, DIGEST) && holds(2, DIGEST));
+        // A tail omits the blob only once a peer's next pull has shown that it holds it.
+        scheduler.runFor(Duration.ofSeconds(5));
         long swapEpoch = replaceNode0WithNode3(List.of(3));
         byte[] newContent = "frame-0002".getBytes(UTF_8);
         call(1, new Put(swapEpoch, Digest.compute(newContent), newContent));

@@ -20,7 +20,7 @@ public enum Setting {
             Unit.AGE,
             "0s",
             "A maintenance, release or existence check does not read a copy that was verified or written within this time."),
-    MAJORITY_PROBE_RATE(Unit.COUNT, "40000", "The majority probes per second that one ledger member is to answer."),
+    MAJORITY_PROBE_RATE(Unit.COUNT, "30000", "The majority probes per second that one ledger member is to answer."),
     REPAIR_NODE_RATE(Unit.BYTES, "1GiB", "The most bytes per second that one node fetches for repair and backfill."),
     REPAIR_CLUSTER_RATE(Unit.BYTES, "100GiB", "The most bytes per second that all nodes together fetch."),
     REPAIR_LATENCY_TARGET(Unit.DURATION, "10ms", "Repair slows down on a node whose small requests take longer."),

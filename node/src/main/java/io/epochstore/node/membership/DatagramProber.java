@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends this node's probes as datagrams, several at a time, through a {@link ProbeRelay}: its own, or that of a peer. After a
  * timeout it uses another relay, which is also how a node that reaches only its peers continues to write.
+ *
+ * <p>A probe costs several datagrams and wake-ups, so probes are as far apart as delays no one much. See {@link #deferProbes}.
  */
 final class DatagramProber implements ProbeRelay.Link {
     private static final long SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
@@ -35,6 +37,10 @@ final class DatagramProber implements ProbeRelay.Link {
 
     private static final long FAILED_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    /** Bounds the effect of a stalled disk on the checks that wait for no disk. */
+    private static final long MAX_DISK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
+
+    private static final int DISK_WAIT_SAMPLE_COUNT = 16;
     private static final int NO_RELAY = -1;
 
     private record SentProbe(Probe probe, long sequence, int relayId) {}
@@ -45,11 +51,16 @@ final class DatagramProber implements ProbeRelay.Link {
     private final ProbeSocket socket;
     private final ProbeListener listener;
     private final ProbeRelay relay;
-    private final SpacedTask sendTask;
+    private final SpacedTask writeTask;
+    private final SpacedTask readTask;
     private final PendingProbes<UUID, SentProbe> probes;
     private @Nullable RelayPlan plan;
     private long requiredSequence;
     private long sentSequence;
+    private long meanDiskWaitNanos;
+
+    /** When the probes so far are within this node's share of {@code majority_probe_rate}. */
+    private long budgetEndNanos;
 
     /** The timeout of a probe up to this one tells nothing about the present relay. */
     private long resolvedSequence;
@@ -73,7 +84,9 @@ final class DatagramProber implements ProbeRelay.Link {
         this.socket = socket;
         this.listener = listener;
         relay = new ProbeRelay(context, directory, this);
-        sendTask = new SpacedTask(context.loop(), this::sendProbe);
+        writeTask = new SpacedTask(context.loop(), this::sendProbe);
+        readTask = new SpacedTask(context.loop(), this::sendProbe);
+        budgetEndNanos = context.loop().readNanos();
         probes = new PendingProbes<>(context.loop(), MIN_TIMEOUT_NANOS, this::handleTimeout);
         failoverEndNanos = context.loop().readNanos();
         context.view().addListener(_ -> discardPlan());
@@ -86,9 +99,17 @@ final class DatagramProber implements ProbeRelay.Link {
     }
 
     /** Sends a probe soon, unless one with at least {@code sequence} is on its way. */
-    void requestProbe(long sequence) {
+    void requestProbe(long sequence, boolean isForRead) {
         requiredSequence = Math.max(requiredSequence, sequence);
-        sendTask.requestRun();
+        (isForRead ? readTask : writeTask).requestRun();
+    }
+
+    long getSentSequence() {
+        return sentSequence;
+    }
+
+    void recordDiskWait(long waitNanos) {
+        meanDiskWaitNanos += (Math.min(waitNanos, MAX_DISK_WAIT_NANOS) - meanDiskWaitNanos) / DISK_WAIT_SAMPLE_COUNT;
     }
 
     void discardPlan() {
@@ -137,8 +158,25 @@ final class DatagramProber implements ProbeRelay.Link {
         var probe = new Probe(context.view().getNodeId(), new UUID(random.nextLong(), random.nextLong()));
         int relayId = selectRelayId();
         probes.addRequest(probe.nonce(), new SentProbe(probe, sentSequence, relayId));
-        sendTask.deferNextRun(failureCount < MAX_FAILURE_COUNT ? SPACING_NANOS : FAILED_SPACING_NANOS);
+        deferProbes();
         sendToNode(relayId, probe);
+    }
+
+    /**
+     * The spacing grows with the round trip, so that queues at the members or in this node lower the rate. A write's probe need not return
+     * before the fsync, which takes about two thirds of a write's mean wait for the disk. A read waits for nothing else, and so may be one probe
+     * ahead of the budget.
+     */
+    private void deferProbes() {
+        long nowNanos = context.loop().readNanos();
+        long minNanos = failureCount < MAX_FAILURE_COUNT ? SPACING_NANOS : FAILED_SPACING_NANOS;
+        long roundTripNanos = probes.getMeanRoundTripNanos();
+        long debtNanos = Math.max(0, budgetEndNanos - nowNanos);
+        long budgetNanos = debtNanos + getPlan().probeSpacingNanos();
+        budgetEndNanos = nowNanos + budgetNanos;
+        long freeNanos = Math.max(roundTripNanos / 2, meanDiskWaitNanos * 2 / 3 - roundTripNanos);
+        writeTask.deferNextRun(Math.max(minNanos, Math.max(budgetNanos, freeNanos)));
+        readTask.deferNextRun(Math.max(minNanos, Math.max(debtNanos, roundTripNanos / 4)));
     }
 
     private int selectRelayId() {

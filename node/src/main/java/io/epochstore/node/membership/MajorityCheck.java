@@ -52,6 +52,10 @@ public final class MajorityCheck {
 
     private long lastSequence;
     private long requiredSequence;
+
+    /** The sequence that the newest read of a client needs. */
+    private long readSequence;
+
     private long expiryRunCount;
     private boolean isExpiryScheduled;
     private boolean isMajorityUnreachable;
@@ -97,9 +101,14 @@ public final class MajorityCheck {
         }
     }
 
+    /** Records how long a small write has waited for the disk, which a probe may take too. */
+    public void recordDiskWait(long waitNanos) {
+        datagramProber.recordDiskWait(waitNanos);
+    }
+
     /** Passes to {@code callback} an epoch that is at least every epoch committed before this call, or 0. */
     public void readFreshEpoch(LongConsumer callback) {
-        startRead(clientReads, this::requestProbe, callback);
+        startRead(clientReads, this::requestReadProbe, callback);
         pacer.requestBatch(getPacedCount());
     }
 
@@ -133,6 +142,15 @@ public final class MajorityCheck {
         return requiredSequence;
     }
 
+    private long requestReadProbe() {
+        readSequence = lastSequence + 1;
+        return requestProbe();
+    }
+
+    private boolean hasUnprobedRead() {
+        return readSequence > datagramProber.getSentSequence() && !clientReads.isEmpty();
+    }
+
     private long requestRpcProbe() {
         long sequence = lastSequence + 1;
         rpcProber.requestProbe(sequence);
@@ -142,7 +160,7 @@ public final class MajorityCheck {
 
     /** Writes also wait for a paced sync, so pacing their probes adds little latency. A client's read makes a probe due. */
     private int getPacedCount() {
-        return clientReads.isEmpty() ? unprobedWriteCount : Integer.MAX_VALUE;
+        return hasUnprobedRead() ? Integer.MAX_VALUE : unprobedWriteCount;
     }
 
     private void sendProbe() {
@@ -153,7 +171,7 @@ public final class MajorityCheck {
             pacer.requestBatch(getPacedCount());
             return;
         }
-        datagramProber.requestProbe(requiredSequence);
+        datagramProber.requestProbe(requiredSequence, hasUnprobedRead());
         if (!datagramProber.isWorking()) {
             rpcProber.requestProbe(requiredSequence);
         }
@@ -230,7 +248,7 @@ public final class MajorityCheck {
             backgroundReads.completeReads();
             clientReads.completeReads();
             if (!clientReads.isEmpty() && members.isAnswered(requiredSequence)) {
-                requestProbe(); // An entry is between append and apply.
+                requestReadProbe(); // An entry is between append and apply.
             }
         }
 
@@ -239,7 +257,7 @@ public final class MajorityCheck {
             // The RPC probe also replaces keys that are no longer valid.
             long sequence = requestRpcProbe();
             if (hasWaiters()) {
-                datagramProber.requestProbe(sequence);
+                datagramProber.requestProbe(sequence, true);
             }
         }
 

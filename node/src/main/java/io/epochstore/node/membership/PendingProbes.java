@@ -55,6 +55,10 @@ final class PendingProbes<K, V> {
         }
     }
 
+    long getMeanRoundTripNanos() {
+        return meanRoundTripNanos;
+    }
+
     private long getTimeoutNanos() {
         return Math.min(minTimeoutNanos + meanRoundTripNanos + 4 * deviationNanos, MAX_TIMEOUT_NANOS);
     }

@@ -89,9 +89,16 @@ final class ProbeRelay {
         for (Proof proof : answer.proofs()) {
             PendingProbe probe = pending.probesByNonce.get(proof.nonce());
             if (probe != null) {
-                probe.answers.put(member, new MemberAnswer(answer.memberIndex(), answer.progress(), proof));
-                if (directory.getMembership().isMajority(probe.answers::containsKey)) {
+                var memberAnswer = new MemberAnswer(answer.memberIndex(), answer.progress(), proof);
+                probe.answers.put(member, memberAnswer);
+                boolean isComplete = directory.getMembership().isMajority(probe.answers::containsKey);
+                if (isComplete) {
                     pending.probesByNonce.remove(proof.nonce());
+                }
+                if (probe.nodeId == context.view().getNodeId()) {
+                    // It may complete a majority with the answers to this node's earlier probes.
+                    link.sendToNode(probe.nodeId, new MajorityAnswer(List.of(memberAnswer)));
+                } else if (isComplete) {
                     link.sendToNode(probe.nodeId, new MajorityAnswer(List.copyOf(probe.answers.values())));
                 }
             }

@@ -26,6 +26,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -78,6 +80,49 @@ class MajorityCheckTest {
         // The round trips are those to the node, to its relay and to the members.
         assertThat(getLatencyNanos(1) - 3 * ROUND_TRIP_NANOS).isLessThanOrEqualTo(MAX_ADDED_NANOS);
         assertThat(memberMessageCount / members.size()).isLessThan(PROBE_RATE);
+    }
+
+    /** The rate of 120 probes for each node is that of 250 nodes by default. */
+    @Test
+    void mediumClusterNeedsNoRelayWithinTheProbeRate() {
+        setProbeRate(3 * PROBE_RATE);
+        Set<Endpoint> senders = new LinkedHashSet<>();
+        environment.addFilter((source, target, message) -> {
+            if (message instanceof byte[] && members.contains(target)) {
+                senders.add(source);
+            }
+            return false;
+        });
+
+        runWrites();
+
+        assertThat(failures).isEmpty();
+        assertThat(senders).hasSize(NODE_COUNT);
+        assertThat(memberMessageCount / members.size()).isLessThan(3 * PROBE_RATE);
+        assertThat(getLatencyNanos(0.5))
+                .as("half of the spacing of 6.7 ms")
+                .isLessThan(2 * ROUND_TRIP_NANOS + 3_400_000);
+    }
+
+    @Test
+    void writesThatWaitForTheDiskShareMoreProbes() {
+        setProbeRate(100 * PROBE_RATE);
+        runWrites();
+        long fastDiskCount = memberMessageCount;
+        cluster.listMachines().forEach(machine -> machine.setDiskLatency(8, 8));
+        runWrites();
+
+        runWrites();
+
+        assertThat(failures).isEmpty();
+        assertThat(memberMessageCount).isLessThan(fastDiskCount * 4 / 5);
+    }
+
+    private void setProbeRate(int rate) {
+        Objects.requireNonNull(cluster.log.findLeader())
+                .callAdmin(admin ->
+                        admin.changeSettings(Map.of("majority_probe_rate", "" + rate), "test", "", null, _ -> {}));
+        environment.scheduler.runFor(Duration.ofSeconds(1));
     }
 
     @Test
