@@ -12,9 +12,10 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [placement-changes](placement-changes.md) | A move switches the write set, and the old set settles later | Joint write quorums; an epoch for each partition |
 | [partition-epochs](partition-epochs.md) | A write is fenced by its partition's last change, lookups keep their answers across other epochs, and substitutes return in batches | A change epoch stored in the map, or tracked from deltas |
+| [operations-under-load](operations-under-load.md) | Admission collects its evidence over up to 9 s | Accepting and waiting; judging a drain by its own nodes |
 | [cover-rules](cover-rules.md) | A cover omits a `FAILED` member only with evidence; former holders are in the map; a declared loss has two commands | **Omitting any one silent member (false "not found" after two old disks)**; omitting any `FAILED` member; declaring the loss of a set; former holders known only to the leader |
 | [copy-rule](copy-rule.md) | Live copies are the minimum over the groups of blobs | Any synced epoch as "has everything"; counting only nodes that hold every set |
-| [majority-check](majority-check.md) | Writes and misses read a majority's log indexes, by relayed datagrams with an HMAC | Ratis's linearizable read (stale); a no-op for each read; rounds of probes; trusted relays |
+| [majority-check](majority-check.md) | Writes and misses read a majority's log indexes, by datagrams with an HMAC, relayed only above 300 nodes | Ratis's linearizable read (stale); a no-op for each read; rounds of probes; trusted relays |
 | [epoch-lease](epoch-lease.md) | A lease counts from the probe's start, and each use reads the clock | **A lease as proof of a fresh map**; ending it by a timer; counting from the answer; acknowledging copies that no later renewal covers |
 | [failure-model-limits](failure-model-limits.md) | Which wrong answers no rule can prevent with 2 of 3 acknowledgments | Three acknowledgments; a ledger that decides nothing without nodes; any lease on stopped clocks |
 | [sync](sync.md) | Sources announce growth; a release waits for the settle | Polling every peer each second; pulling all partitions at once; a cursor that passes a missing blob |
@@ -54,7 +55,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [planner](planner.md) | Moves are derived from each slot's home and origin | A stored plan; trial passes; choosing nodes in the state machine |
 | [copysets](copysets.md) | Unrestricted placement | Copysets (repair 9.5 times slower) |
 | [drain-then-add](drain-then-add.md) | An add takes over a drain's unfinished copies of large partitions | Doing so for all sizes; a drain that waits for pending nodes |
-| [repair-pacing](repair-pacing.md) | Waves, and a rising floor of the repair rate | Waves of 4 GiB under load; a fixed floor; waves that follow the fetch rate |
+| [repair-pacing](repair-pacing.md) | Waves, and a rising floor of the repair rate | Waves of 4 GiB under load; a fixed floor |
 | [replaced-disks](replaced-disks.md) | The whole cluster refills an empty disk's partitions | An unthrottled refill in place; rebalancing the slots away |
 | [many-partition-drain](many-partition-drain.md) | Small partitions get more backfill slots | A count of blobs as the only measure of size |
 | [failure-decisions](failure-decisions.md) | Timers on every member, and a survey by a fixed sample of peers | A verdict from one signal; deadlines in the log; `UP` at registration; a random sample |

@@ -51,3 +51,37 @@ The simulator has all of those, and derives by itself which acknowledgments save
 | **Derived from the map for writes, and a comparison of two maps for lookups** | Chosen. No state, and one field in `Put` and `Commit` |
 | Let a node that is ahead vouch for its own answer | Saves the wait for the map, which a miss needs anyway. It is not checked for former holders |
 | Listings too | Not done. They are rare, and repeat one partition's range |
+
+## Returning late
+
+A home got its slot back at its first heartbeat. A slow node then fell silent again: 2 s without writes in those partitions, and an epoch each for the substitute, the return and the reports.
+`ReturnHold` keeps the substitute for 10 to 20 s after the home's last silence. Holds end at multiples of 10 s, so returns share an epoch. It filters the plan, so the planner stays without memory, and a new leader merely returns early.
+A return is not held if the substitute is silent, or if an operation, damage, a restart or an absent or full node concerns the partition. The cost: such a partition stays unsettled, and is not rebalanced, for that long.
+
+## Figures
+
+Simulated: 80 nodes, 1,024 partitions, 1 to 20 ms for each message, and 20 clients with 100 PUTs, 10 misses and 10 checks of 20 digests a second, for 40 s. Eight nodes pause for 1.5 to 3.5 s, and
+run for 0.3 to 2.5 s in between. One seed for each row; latencies are p50; p90; p99 in ms.
+
+| | Epochs | Writes refused as stale | Check requests | Read requests of misses | PUT | Check |
+|---|---|---|---|---|---|---|
+| No pauses | 0 | 0 | 16,618 | 1,166 | 47; 56; 63 | 62; 73; 83 |
+| Before | 103 | 3,216 | 22,375 | 1,689 | 50; 87; 190 | 88; 1,062; 2,133 |
+| Partition epochs alone | 135 | 16 | 15,935 | 1,250 | 48; 58; 502 | 77; 937; 1,874 |
+| With late returns | 55 | 0 | 15,700 | 1,134 | 48; 58; 69 | 68; 92; 1,573 |
+
+Alone, partition epochs raise the number of epochs, since `ReportBatcher` no longer pauses for slow retries. The PUT's p99 is that of the writes whose set has two paused members, about 1% of them, so it is unstable in
+the first three rows. A check's tail is the same wait, for any of its 20 digests.
+
+## Existence checks
+
+Besides the restart at each epoch, a check had these waits and wastes. `ExistenceCheckTest` and `NamespaceTest` show each; they were not timed separately.
+
+| Before | Now |
+|---|---|
+| With two members avoided, overloaded or late, it read and wrote the blob, to those same members | It asks them, again if need be, and writes only if a member lacks the blob |
+| An answer was discarded after 1 s | It counts for 3 s |
+| The ledger's epoch was read after the first "absent", a second round trip | From 4 digests on, it is read from the start. Without pauses, the check above takes 60; 66; 74 ms |
+| R10 awaited a slow third member for as long as that was working | It verifies two copies once the third has taken twice their time, within the budget for hedges, and takes whichever evidence comes first |
+
+Asking only two members would save a third of the requests, but wait for the slowest of about 40 nodes. It was not built.

@@ -5,12 +5,14 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
+import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
@@ -29,22 +31,44 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers the evidence for one operator request (P8), by probing nodes after the request has arrived. */
+/**
+ * Gathers the evidence for one operator request (P8), by probing nodes after the request has arrived. Each node has to answer once, and not all
+ * at one time, which a large cluster under load rarely does. See {@code journal/operations-under-load.md}.
+ */
 final class AdmissionProbe {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** At this interval, a request that the responders so far would admit stops waiting for the others. */
     private static final long EARLY_DECISION_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
 
-    /** After this time no further node is asked to sync, although the map may keep changing. */
-    private static final long SYNC_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** Replaces that interval after the first timeout. */
+    private static final long LATE_DECISION_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-    /** The command for the evidence so far, and the partitions for which that lacks only a sync. */
-    private record Evaluation(Command command, boolean isAdmitted, List<Integer> partitionsToSync) {}
+    /** After this time no further node is asked to sync, although the map may keep changing. */
+    private static final long SYNC_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** No probe outlasts this, so that the answer arrives within the timeouts of the admin API's clients. */
+    private static final long MAX_DURATION_NANOS = TimeUnit.SECONDS.toNanos(9);
+
+    /** A node whose ping has timed out gets another while its last heartbeat is younger than this. */
+    private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private enum Outlook {
+        ADMITTED,
+        /** The pending pings, and syncs, could get the request admitted. */
+        AWAITS_PROBES,
+        /** It also needs the report of a member that is catching up, as a home does for a moment after its return. */
+        AWAITS_CATCH_UP,
+        UNSAFE
+    }
+
+    /** The command for the evidence so far, and the partitions for which that shows too few copies. */
+    private record Evaluation(Command command, Outlook outlook, List<Integer> shortPartitions) {}
 
     private final EventLoop loop;
     private final Transport transport;
@@ -53,10 +77,19 @@ final class AdmissionProbe {
     private final OperationRequest request;
     private final Consumer<Command> callback;
     private final long startNanos;
+    private final long startEpoch;
     private final NavigableMap<Integer, Long> responders = new TreeMap<>();
     private final Map<Integer, Set<Integer>> requestedPartitionsByNodeId = new TreeMap<>();
     private final Map<Integer, Set<Integer>> syncedPartitionsByNodeId = new TreeMap<>();
+
+    /** The incarnation of each node whose ping is pending. */
+    private final Map<Integer, Long> pendingPings = new TreeMap<>();
+
+    private final Set<Integer> pingedNodeIds = new HashSet<>();
+    private long pingedEpoch;
     private int pendingCount;
+
+    private boolean isFinished;
 
     /** Null while an evaluation runs, and once the probe has finished. */
     private EventLoop.@Nullable Timer evaluationTimer;
@@ -76,30 +109,60 @@ final class AdmissionProbe {
         this.request = request;
         this.callback = callback;
         this.startNanos = loop.readNanos();
+        this.startEpoch = ledger.getMap().epoch();
     }
 
     void probeNodes() {
-        for (NodeInfo node : listProbedNodes()) {
-            sendProbe(node, new Request.Ping(), TIMEOUT_NANOS, response -> {
-                if (response instanceof Response.Pong pong) {
-                    responders.put(node.id(), pong.incarnation());
-                } else if (request.type() == OperationType.DECLARE_LOSS && isRunning(node, response)) {
-                    responders.put(node.id(), node.incarnation());
-                }
-            });
-        }
+        pingNewNodes();
         scheduleEvaluation();
+    }
+
+    /** A later map may add nodes to the request's partitions. */
+    private void pingNewNodes() {
+        pingedEpoch = ledger.getMap().epoch();
+        for (NodeInfo node : listProbedNodes()) {
+            if (pingedNodeIds.add(node.id())) {
+                sendPing(node, TIMEOUT_NANOS);
+            }
+        }
+    }
+
+    private void sendPing(NodeInfo node, long timeoutNanos) {
+        pendingPings.put(node.id(), node.incarnation());
+        sendProbe(node, new Request.Ping(), timeoutNanos, response -> {
+            pendingPings.remove(node.id());
+            if (response instanceof Response.Pong pong) {
+                responders.put(node.id(), pong.incarnation());
+            } else if (request.type() == OperationType.DECLARE_LOSS && isRunning(node, response)) {
+                responders.put(node.id(), node.incarnation());
+            } else if (request.type().isRemoval() && !isFinished && mayBeSlow(node, response)) {
+                sendPing(node, 2 * TIMEOUT_NANOS);
+            }
+        });
+    }
+
+    private boolean mayBeSlow(NodeInfo node, Response response) {
+        return response instanceof Response.Failure failure
+                && failure.code() == ErrorCode.TIMEOUT
+                && getElapsedNanos() < SYNC_WINDOW_NANOS
+                && heartbeats.observeNode(node.id()).heartbeatAgeNanos() < MAX_PAUSE_NANOS;
+    }
+
+    private long getElapsedNanos() {
+        return loop.readNanos() - startNanos;
     }
 
     private void sendProbe(NodeInfo node, Request probe, long timeoutNanos, Consumer<Response> handler) {
         pendingCount++;
-        transport.sendRequest(node.endpoint(), Lane.INTERACTIVE, probe, timeoutNanos, response -> {
-            handler.accept(response);
-            if (--pendingCount == 0 && evaluationTimer != null) {
-                evaluationTimer.cancel();
-                evaluateEvidence();
-            }
-        });
+        long remainingNanos = Math.max(TIMEOUT_NANOS, MAX_DURATION_NANOS - getElapsedNanos());
+        transport.sendRequest(
+                node.endpoint(), Lane.INTERACTIVE, probe, Math.min(timeoutNanos, remainingNanos), response -> {
+                    handler.accept(response);
+                    if (--pendingCount == 0 && evaluationTimer != null) {
+                        evaluationTimer.cancel();
+                        evaluateEvidence();
+                    }
+                });
     }
 
     /** Whether a node that did not answer the probe with a pong runs all the same, and so may still have its data. */
@@ -141,12 +204,19 @@ final class AdmissionProbe {
         if (pendingCount == 0) {
             evaluateEvidence();
         } else {
-            evaluationTimer = loop.schedule(EARLY_DECISION_NANOS, this::evaluateEvidence);
+            evaluationTimer = loop.schedule(
+                    getElapsedNanos() < TIMEOUT_NANOS ? EARLY_DECISION_NANOS : LATE_DECISION_NANOS,
+                    this::evaluateEvidence);
         }
     }
 
     private void evaluateEvidence() {
         evaluationTimer = null;
+        if (request.type().isRemoval()
+                && pingedEpoch != ledger.getMap().epoch()
+                && getElapsedNanos() < SYNC_WINDOW_NANOS) {
+            pingNewNodes();
+        }
         boolean hasAllResponses = pendingCount == 0;
         if (!request.type().isRemoval() && !hasAllResponses) {
             scheduleEvaluation();
@@ -159,27 +229,50 @@ final class AdmissionProbe {
             callback.accept(new Command.SubmitOperation(timeMillis, request, evidence));
             return;
         }
-        loop.offload(() -> evaluateRemoval(state, evidence, timeMillis), evaluation -> {
-            if (evaluation.isAdmitted() || (!requestSyncs(evaluation.partitionsToSync()) && hasAllResponses)) {
+        // Until the first timeout, a refusal waits for the pings, so that it names only the nodes that cause it.
+        boolean isLate = hasAllResponses || getElapsedNanos() > TIMEOUT_NANOS;
+        AdmissionEvidence bestEvidence = isLate ? predictBestEvidence() : evidence;
+        loop.offload(() -> evaluateRemoval(state, evidence, bestEvidence, timeMillis), evaluation -> {
+            boolean isAwaitingProbes = requestSyncs(evaluation.shortPartitions()) || !hasAllResponses;
+            isFinished = switch (evaluation.outlook()) {
+                case ADMITTED -> true;
+                case AWAITS_PROBES -> !isAwaitingProbes;
+                case AWAITS_CATCH_UP -> getElapsedNanos() > MAX_DURATION_NANOS - TIMEOUT_NANOS;
+                case UNSAFE -> isLate;
+            };
+            if (isFinished) {
                 callback.accept(evaluation.command());
-            } else {
+            } else if (isAwaitingProbes) {
                 scheduleEvaluation();
+            } else {
+                evaluationTimer = loop.schedule(LATE_DECISION_NANOS, this::evaluateEvidence);
             }
         });
     }
 
-    private Evaluation evaluateRemoval(LedgerState state, AdmissionEvidence evidence, long timeMillis) {
-        RemovalAdmission admission = RemovalAdmission.forRequest(state, request, evidence);
+    private Evaluation evaluateRemoval(
+            LedgerState state, AdmissionEvidence evidence, AdmissionEvidence bestEvidence, long timeMillis) {
         Command command = new Command.SubmitOperation(timeMillis, request, evidence);
         boolean isAdmitted =
                 StateMachine.applyCommand(state, command).outcome() instanceof Outcome.Decided(Operation operation)
                         && operation.state() != OperationState.REFUSED;
-        return new Evaluation(command, isAdmitted, isAdmitted ? List.of() : admission.listPartitionsToSync());
+        if (isAdmitted) {
+            return new Evaluation(command, Outlook.ADMITTED, List.of());
+        }
+        RemovalAdmission bestCase = RemovalAdmission.forRequest(state, request, bestEvidence);
+        boolean isSafeIfUpToDate = bestCase.isSafeIfUpToDate();
+        if (!isSafeIfUpToDate && !bestCase.awaitsCatchUp()) {
+            return new Evaluation(command, Outlook.UNSAFE, List.of());
+        }
+        return new Evaluation(
+                command,
+                isSafeIfUpToDate ? Outlook.AWAITS_PROBES : Outlook.AWAITS_CATCH_UP,
+                RemovalAdmission.forRequest(state, request, evidence).listShortPartitions());
     }
 
     /** Asks the responders of {@code partitions} that were not asked yet to sync them, and returns whether there are any. */
     private boolean requestSyncs(List<Integer> partitions) {
-        if (loop.readNanos() - startNanos > SYNC_WINDOW_NANOS && !requestedPartitionsByNodeId.isEmpty()) {
+        if (getElapsedNanos() > SYNC_WINDOW_NANOS && !requestedPartitionsByNodeId.isEmpty()) {
             return false;
         }
         ClusterMap map = ledger.getMap();
@@ -216,10 +309,40 @@ final class AdmissionProbe {
     }
 
     private AdmissionEvidence createEvidence() {
-        AdmissionEvidence evidence = heartbeats.observeCluster().createEvidence(ledger.getState(), request, responders);
+        AdmissionEvidence evidence = createEvidence(
+                responders,
+                (nodeId, partition) ->
+                        syncedPartitionsByNodeId.getOrDefault(nodeId, Set.of()).contains(partition));
         NavigableMap<Integer, List<Integer>> syncedPartitions = new TreeMap<>();
         syncedPartitionsByNodeId.forEach((nodeId, partitions) -> syncedPartitions.put(nodeId, List.copyOf(partitions)));
-        return evidence.withSync(
-                new AdmissionEvidence.SyncResult(ledger.getMap().epoch(), syncedPartitions));
+        return evidence.withSync(new AdmissionEvidence.SyncResult(startEpoch, syncedPartitions));
+    }
+
+    /** Returns the evidence if every pending ping were answered, and every lagging node synced. */
+    private AdmissionEvidence predictBestEvidence() {
+        Map<Integer, Long> expectedResponders = new TreeMap<>(pendingPings);
+        expectedResponders.putAll(responders);
+        return createEvidence(expectedResponders, (_, _) -> true);
+    }
+
+    /** A node's lag does not count where it has synced since the request, since it then holds every saved blob. Its damage does. */
+    private AdmissionEvidence createEvidence(Map<Integer, Long> incarnations, BiPredicate<Integer, Integer> hasSynced) {
+        ClusterObservation observation = heartbeats.observeCluster();
+        AdmissionEvidence evidence = observation.createEvidence(ledger.getState(), request, incarnations);
+        NavigableMap<Integer, List<Integer>> deficientPartitions = new TreeMap<>(evidence.deficientPartitions());
+        deficientPartitions.replaceAll((nodeId, partitions) -> partitions.stream()
+                .filter(partition -> !hasSynced.test(nodeId, partition)
+                        || observation
+                                .getNode(nodeId)
+                                .contents()
+                                .damagedPartitions()
+                                .contains(partition))
+                .toList());
+        return new AdmissionEvidence(
+                evidence.responders(),
+                evidence.spaceByNodeId(),
+                evidence.unavailableDigests(),
+                deficientPartitions,
+                null);
     }
 }

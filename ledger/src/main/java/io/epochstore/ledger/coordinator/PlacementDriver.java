@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 
@@ -33,6 +34,7 @@ final class PlacementDriver {
     private final HeartbeatTable heartbeats;
     private final BatchTrigger trigger;
     private final LossFence lossFence;
+    private final ReturnHold returnHold = new ReturnHold();
     private boolean isWaitingForGate;
     private BitSet evidence = new BitSet();
 
@@ -59,7 +61,8 @@ final class PlacementDriver {
             newEvidence.set(
                     4 * nodeId + 3, observed.contents().unverifiedPartitions().isEmpty());
         });
-        if (isWaitingForGate || !newEvidence.equals(evidence)) {
+        boolean hasHoldEnded = returnHold.recordObservations(ledger.getMap(), observations, loop.readNanos());
+        if (isWaitingForGate || hasHoldEnded || !newEvidence.equals(evidence)) {
             requestPlan();
         }
         evidence = newEvidence;
@@ -75,7 +78,8 @@ final class PlacementDriver {
 
         long seed = loop.getRandom().nextLong();
         long nowMillis = loop.readWallClockMillis();
-        loop.offload(() -> decideCommands(state, observation, seed, nowMillis), decision -> {
+        Set<Integer> heldNodeIds = returnHold.copyHeldNodeIds();
+        loop.offload(() -> decideCommands(state, observation, heldNodeIds, seed, nowMillis), decision -> {
             isWaitingForGate = decision.isWaitingForGate();
             if (decision.hasDeclaredGates()) {
                 lossFence.openGates();
@@ -96,7 +100,7 @@ final class PlacementDriver {
     }
 
     private static Decision decideCommands(
-            LedgerState state, ClusterObservation observation, long seed, long nowMillis) {
+            LedgerState state, ClusterObservation observation, Set<Integer> heldNodeIds, long seed, long nowMillis) {
         if (!state.map().hasPlacement()) {
             List<Integer> nodeIds = Planner.placePartitions(state, observation, seed);
             if (!nodeIds.isEmpty()) {
@@ -105,9 +109,10 @@ final class PlacementDriver {
             }
         }
         Plan plan = Planner.planMoves(state, observation, seed);
-        List<Move> moves = MaintenanceHold.listPermittedMoves(state, plan.moves(), nowMillis);
+        List<Move> neededMoves = ReturnHold.listPermittedMoves(state, observation, plan.moves(), heldNodeIds);
+        List<Move> moves = MaintenanceHold.listPermittedMoves(state, neededMoves, nowMillis);
         List<LongFunction<Command>> commands = moves.isEmpty()
-                ? listCompletions(state, observation, !plan.moves().isEmpty())
+                ? listCompletions(state, observation, !neededMoves.isEmpty())
                 : List.of(timeMillis -> new Command.ApplyMoves(timeMillis, moves, observation.collectAdoptedEpochs()));
         return new Decision(
                 commands,

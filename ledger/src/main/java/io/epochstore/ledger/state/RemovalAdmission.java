@@ -68,10 +68,33 @@ public final class RemovalAdmission {
                         || (type != OperationType.DRAIN && hasFormerHolder(partition)));
     }
 
-    /** Returns the partitions whose members must yet show that they are up to date; none if the request is unsafe even then. */
-    public List<Integer> listPartitionsToSync() {
-        List<Integer> partitions = listPartitions();
-        return findBlockersIfUpToDate(partitions).isEmpty() ? listUnprovenPartitions(partitions) : List.of();
+    /** Whether the request is safe if all counted members are up to date. */
+    public boolean isSafeIfUpToDate() {
+        return findBlockersIfUpToDate(listPartitions()).isEmpty();
+    }
+
+    /** Whether the request lacks only copies that counted current members are making. */
+    public boolean awaitsCatchUp() {
+        List<Blocker> blockers = findBlockersIfUpToDate(listPartitions());
+        return !blockers.isEmpty()
+                && blockers.stream().allMatch(blocker -> blocker.code() == Blocker.Code.TOO_FEW_COPIES)
+                && listShortPartitions().stream().allMatch(this::hasEnoughReceivers);
+    }
+
+    private boolean hasEnoughReceivers(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        return assignment.current().listNodeIds().stream()
+                        .filter(id -> isCounted(id, partition) && !assignment.isDeferred(id))
+                        .count()
+                >= SafetyCheck.MIN_LIVE_COPIES;
+    }
+
+    /** Returns the partitions for which the evidence shows too few copies. */
+    public List<Integer> listShortPartitions() {
+        return listPartitions().stream()
+                .filter(partition -> isUnproven(partition)
+                        || !counting.hasEnoughCopies(map, map.getAssignment(partition), id -> isCounted(id, partition)))
+                .toList();
     }
 
     /** Returns what makes the request unsafe; empty if it is admitted. */

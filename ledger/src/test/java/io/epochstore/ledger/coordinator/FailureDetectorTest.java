@@ -195,7 +195,11 @@ class FailureDetectorTest {
         assertThat(fixture.getState().getEpoch()).isGreaterThan(initialEpoch);
 
         fixture.nodes.values().forEach(peer -> peer.setRunning(true));
-        fixture.runSeconds(3);
+        fixture.runSeconds(9);
+        assertThat(fixture.describeCluster().unsettledPartitions())
+                .as("while the return is held")
+                .isPositive();
+        fixture.runSeconds(14);
         assertThat(fixture.describeCluster().unsettledPartitions()).isZero();
     }
 

@@ -118,10 +118,25 @@ class LiveCopyTest {
         List<String> names = listMemberNames();
         fixture.nodes.get(names.get(1)).damagedPartitions = List.of(0);
         fixture.nodes.get(names.get(2)).laggingPartitions = List.of(0);
+        fixture.nodes.get(names.get(2)).canFetchMissedWrites = false;
         fixture.killNodes(names.get(0));
 
         assertThat(fixture.getCheck("NODE_DOWN").request()).isNull();
         assertThat(listBlockedPartitions(RETIRE, names.get(0))).contains(0);
+    }
+
+    @Test
+    void laggingPeerCountsOnceItHasSyncedForTheRequestUnlessItHasDamage() {
+        fixture = new CoordinatorFixture(6, 6);
+        List<String> names = listMemberNames();
+        FakeNode peer = fixture.nodes.get(names.get(1));
+        peer.laggingPartitions = List.of(0);
+        fixture.runSeconds(1);
+        assertThat(listBlockedPartitions(MAINTENANCE, names.get(0))).isEmpty();
+
+        peer.damagedPartitions = List.of(0);
+        fixture.runSeconds(1);
+        assertThat(listBlockedPartitions(MAINTENANCE, names.get(0))).containsExactly(0);
     }
 
     /** The members' sync for a request reads no former holder, so the ledger would refuse the retire. */

@@ -1,0 +1,40 @@
+# Operations in a cluster that is never healthy everywhere
+
+## Problem
+
+On 240 machines a drain was refused for 279 s, a retire for 217 s and a maintenance for 122 s ([where-time-goes](where-time-goes.md)). Each refusal was safe, but was about one moment: every
+peer had to answer within the same second, report no lag, and not be catching up.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Accept every request, and let it wait with a blocker | Rejected. The fourth promise says "refuses", and a maintenance takes its node out of the sets when it is accepted |
+| Judge a drain only by its own nodes, since they serve until it is done | Rejected for the same promise: a drain beside two dead replicas must be refused |
+| Keep a refused request's evidence for its retry | Rejected. Evidence must follow the request |
+| **Collect the evidence over several seconds** | Chosen. The rule was already "has answered since the request arrived", and the state machine is unchanged |
+
+The leader pings again while a node's last heartbeat is under 5 s old, pings nodes that join meanwhile, and starts the syncs without waiting for the last ping. A node that has just pulled a cover holds every saved
+blob, so its lag does not exclude it; its damage does. A set that began after the request needs no proof. A request that is unsafe even in the best case is refused as early as before. The limit of 9 s is set by the 12 s of a forwarded change.
+
+The first version gave up when the best case was unsafe, and the maintenance below was still refused 6 times. After a home has returned, its substitute's writes count on one node less until it reports, and some partition was always in that
+state. The leader now waits for such reports too.
+
+The cost: a refusal takes 5 s if a machine has just died without resetting its connections, and 8 s during a backfill that the request depends on.
+
+## Figures
+
+The simulated cluster of [partition-epochs](partition-epochs.md), with its eight pausing nodes. The operator retries after 200 ms. Both columns have partition epochs.
+
+| Request | Before | With late returns and this |
+|---|---|---|
+| Maintenance of 4 | Refused 33 times in 40 s, and never accepted | Accepted at the first attempt, after 7.6; 3.4; 3.2 s (three seeds) |
+| Retire of a dead node | Refused 24 times, and accepted after 30 s | Accepted at the first attempt, after 3.6 s (before the wait for reports) |
+| Drain of 3 | Accepted after 0.5 s, so the refusals were not reproduced | 0.2 s |
+
+Completion still needs one moment in which all of an operation's partitions permit the stop, since that is what "safe to stop" says. Above it took 3 to 9 s more.
+
+## Waves
+
+A wave ends only when its reports have been committed, and `ReportBatcher` paused for up to 3 s while retries were slow. [Partition epochs](partition-epochs.md) remove those retries, and so that pause.
+Waves also follow a node's fetch rate now ([repair-pacing](repair-pacing.md)).
