@@ -103,6 +103,8 @@ class BackfillTest {
         for (int index = 0; index < 20; index++) {
             saveBlobs(100, 4000);
         }
+        // A tail omits them only once the members' cursors have passed them.
+        environment.scheduler.runFor(Duration.ofSeconds(10));
     }
 
     private void submitOperation(OperationType type, List<String> nodeNames) {

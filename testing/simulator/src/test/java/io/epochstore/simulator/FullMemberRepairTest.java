@@ -153,11 +153,13 @@ class FullMemberRepairTest {
     @Test
     void auditRequiresARefusedWriteOnASubstituteWithoutSpaceForThePartition() {
         saveBlobs(4);
-        setFreeBytes(substitute, 3 * BLOB_BYTES);
+        // The substitute joins only once two members are known to hold the write, so that no tail lists it.
+        fillDisk(substitute);
         Runnable removeFilter = environment.addFilter((_, _, message) -> message instanceof SyncRequest.ConfirmHeld);
         SimulatedDisk homeDisk = fullHomes.getFirst().getDisk();
         homeDisk.setCapacityBytes(homeDisk.getAllocatedBytes());
         Digest refusedDigest = saveBlob();
+        setFreeBytes(substitute, 3 * BLOB_BYTES);
 
         assertThatThrownBy(this::awaitCopies).isInstanceOf(Violation.class).hasMessageStartingWith("REPAIR: ");
 
