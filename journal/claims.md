@@ -74,14 +74,16 @@ The campaigns `retention-scale` and `retention-bazel` gave the [figures](../docs
 
 | Finding | Change | Gain |
 |---|---|---|
-| Renewing during a maintenance copied 1.16 and 1.21 times the absent node's share. A new client's first answers took over 200 ms, so it completed about 150 writes that sync was already copying | A check with more than 16 open digests waits for a pending answer until the request's timeout | 1.035, of which about 0.02 were heartbeats. A smaller check keeps the 200 ms, so a paused node delays it no more than before |
+| Renewing during a maintenance copied 1.16 and 1.21 times the absent node's share. A new client's first answers took over 200 ms, so it completed about 150 writes that sync was already copying | A check with more than 16 open digests waits for a pending answer until the request's timeout | 1.035 with the heartbeats, and 1.010 without. A smaller check keeps the 200 ms, so a paused node delays it no more than before |
 | A limited token's refusal arrived at the timeout, since one node's refusal may only lag behind a new token | An operation ends once every live member has refused | No wait of 5 s |
+| After a renewal of 15 million claims the index stayed at 76.0 bytes a claim: each log kept the entries removed since its last rebuild, short of a quarter | A log without a removal for 10 sweeps is rebuilt from a 64th | 74.9 after 25 s, and still falling. Both runs had 2 of the 3 nodes up |
 | One range that timed out, or that epochs restarted for 5 s, ended a listing | Its deadline extends while working nodes defer it, and the command retries a page | A listing beside three writers outlasted a stall of 2 of 3 nodes for 10 s |
 
 One recorded run had a claim that outlived two sweeps. That record lacked the misses of action results, and `sweep_after_action_miss` shows that such a miss renews the outputs that exist, for any number of sweeps.
 The record is gone, so this is a sufficient cause and not a proven one.
 
-With a recovery from an old backup in every destructive run, 2,000 seeds from 12,410,000 found no fault of the product. The checker had to accept that a forgotten namespace's name can refer to a new one during a request.
+With a recovery from an old backup in every destructive run, 2,000 seeds from 12,410,000 found no fault of the product. The checker had to accept that a forgotten namespace's name can refer to a new one during a request,
+and that a node with the old map serves a blob that was written again after its purge was forgotten.
 The three defects that reopen an ended generation only stall writes, since a store refuses an ended claim, so an invariant compares the stores' cutoffs with the open generations.
 
 Bazel runs with `--batch`, which conda-forge's wrapper enforces: the server of that build does not start. Revisions of 23 MB then took 13 s each, so they have 92 MB.
