@@ -4,6 +4,7 @@ import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.node.membership.LocalView;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /**
  * Paces the bytes that this node fetches or verifies. The budget is the ceiling, and the rate of a node without clients.
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class RepairThrottle {
     private static final long WINDOW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long IN_USE_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private static final double INITIAL_FLOOR_BYTES_PER_SECOND = 3 << 20;
@@ -38,6 +40,7 @@ final class RepairThrottle {
 
     private long budgetBytesPerSecond = Setting.REPAIR_NODE_RATE.getDefaultValue();
     private long latencyTargetNanos = Setting.REPAIR_LATENCY_TARGET.getDefaultValue();
+    private BooleanSupplier isFloorSuspended = () -> false;
     private double readShare = 1;
     private boolean hasLedgerBudget;
     private boolean hasClients;
@@ -84,6 +87,16 @@ final class RepairThrottle {
     void setBudget(long bytesPerSecond) {
         hasLedgerBudget = true;
         budgetBytesPerSecond = bytesPerSecond;
+    }
+
+    /** Keeps the floor at its initial value while {@code condition} holds, which is evaluated once for each window. */
+    void suspendFloorWhile(BooleanSupplier condition) {
+        isFloorSuspended = condition;
+    }
+
+    /** Whether bytes have been requested within the last second. */
+    boolean isInUse() {
+        return loop.readNanos() - lastUpdateNanos < IN_USE_NANOS;
     }
 
     /** Sets this node's reads as a part of an average node's. */
@@ -166,7 +179,7 @@ final class RepairThrottle {
                 floorBytesPerSecond * Math.pow(FLOOR_DECAY_PER_WINDOW, idleWindows)
                         + busyWindows * FLOOR_INCREMENT_BYTES_PER_SECOND / readShare,
                 minFloorBytesPerSecond,
-                FINAL_FLOOR_BYTES_PER_SECOND);
+                isFloorSuspended.getAsBoolean() ? minFloorBytesPerSecond : FINAL_FLOOR_BYTES_PER_SECOND);
         double growth = Math.pow(RATE_GROWTH_PER_WINDOW, busyWindows - idleWindows);
         double nextRate = rateBytesPerSecond * (isCongested() ? Math.min(growth, 0.5) : growth);
         double minRate = floorBytesPerSecond * diskBackoff.updateShare(elapsedWindows, latencyTargetNanos);

@@ -64,6 +64,9 @@ public final class SyncService {
         releaser = new Releaser(context, holderReporter::invalidateReports);
         confirmer = new ReleaseConfirmer(context, fetcher, urgentVerifier, backgroundVerifier);
         maintenanceVerifier = new MaintenanceVerifier(context, assignedPartitions, urgentVerifier, reportListener);
+        // Nobody waits for such a release, so it must not take the disk from a fill, a retire or a maintenance.
+        backgroundVerificationThrottle.suspendFloorWhile(() -> urgentVerificationThrottle.isInUse()
+                || puller.summarizeBackfill().getCount() > 0);
         unavailableBlobs.addDiscardListener(puller::restartPartition);
         unavailableBlobs.addDiscardListener(_ -> holderReporter.invalidateReports());
         context.view().addListener(_ -> followIncarnation());
@@ -130,6 +133,7 @@ public final class SyncService {
         // Two other members acknowledge the write meanwhile, so only the mean latency limits a fill.
         fetchThrottle.recordClientLatency(isFilling ? 0 : latencyNanos);
         fetchThrottle.recordWriteLatency(latencyNanos);
+        backgroundVerificationThrottle.recordWriteLatency(latencyNanos);
     }
 
     public void setRepairBudget(long bytesPerSecond) {

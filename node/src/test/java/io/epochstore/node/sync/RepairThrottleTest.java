@@ -73,6 +73,14 @@ class RepairThrottleTest {
     }
 
     @Test
+    void suspendedFloorYieldsOnlyToSlowClients() {
+        throttle.suspendFloorWhile(() -> true);
+
+        assertThat(measureRate(60, this::recordSlowRequest, false)).isBetween(2.5, 3.5);
+        assertThat(measureRate(9, this::recordFastRequest, false)).isGreaterThan(0.9 * BUDGET_MEBIBYTES);
+    }
+
+    @Test
     void neverDelaysASecondCopyForClients() {
         assertThat(measureRate(2, this::recordSlowRequest, true)).isGreaterThan(0.98 * BUDGET_MEBIBYTES);
     }

@@ -55,7 +55,7 @@ class VerificationAgeTest {
 
         admin.updateSettings(Map.of("repair_node_rate", "1GiB"));
         FIXTURE.runCli("node", "maintenance", "node-1", "--verification-max-age", "soon")
-                .assertFailure(2, "verification_max_age", "14d, 0 or unlimited");
+                .assertFailure(2, "--verification-max-age", "14d, 0 or unlimited");
         FIXTURE.runCli("node", "maintenance", "node-1", "--verification-max-age", "2s")
                 .assertSuccess();
 
