@@ -1,31 +1,27 @@
 package io.epochstore.bench.micro;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.bench.BenchException;
 import io.epochstore.bench.run.ServerMonitor;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ForkJoinPool;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Times the maintenance of one node in an idle cluster, and compares its peers' read rate with that of the disk. */
 public final class MaintenanceBenchmark {
     private static final Duration TIMEOUT = Duration.ofHours(1);
     private static final String READ_BYTES_PREFIX = "read_bytes: ";
-    private static final int BLOCK_BYTES = 4096;
-    private static final int REQUEST_BYTES = 1 << 20;
     private static final int QUEUE_DEPTH = 16;
 
     private final LocalCluster cluster;
@@ -81,26 +77,25 @@ public final class MaintenanceBenchmark {
                     .toList();
         }
         long startNanos = System.nanoTime();
-        try (var pool = new ForkJoinPool(QUEUE_DEPTH)) {
-            long byteCount = pool.submit(() -> files.parallelStream()
-                            .mapToLong(MaintenanceBenchmark::readFile)
-                            .sum())
-                    .join();
-            return byteCount * 1e9 / (System.nanoTime() - startNanos);
-        }
+        long byteCount = files.stream()
+                .gather(Gatherers.mapConcurrent(QUEUE_DEPTH, MaintenanceBenchmark::readFile))
+                .reduce(0L, Long::sum);
+        return byteCount * 1e9 / (System.nanoTime() - startNanos);
     }
 
+    /** Uses {@code dd}, since Java has no supported API for direct reads. */
     private static long readFile(Path file) {
-        ByteBuffer buffer =
-                ByteBuffer.allocateDirect(REQUEST_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
-        try (FileChannel channel = FileChannel.open(file, ExtendedOpenOption.DIRECT)) {
-            long size = channel.size();
-            for (long position = 0; position < size; position += REQUEST_BYTES) {
-                channel.read(buffer.clear().limit(REQUEST_BYTES), position);
+        try {
+            Process process = new ProcessBuilder(
+                            "dd", "if=" + file, "of=/dev/null", "bs=1M", "iflag=direct", "status=none")
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            if (process.onExit().join().exitValue() != 0) {
+                throw new BenchException("dd cannot read %s past the page cache", file);
             }
-            return size;
+            return Files.size(file);
         } catch (IOException e) {
-            throw new UncheckedIOException("cannot read %s past the page cache".formatted(file), e);
+            throw new UncheckedIOException(e);
         }
     }
 }

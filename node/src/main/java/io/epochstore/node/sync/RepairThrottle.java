@@ -56,6 +56,7 @@ final class RepairThrottle {
     private int requestCount;
     private int slowRequestCount;
     private long maxLoopDelayNanos;
+    private long previousMaxLoopDelayNanos;
     private boolean wasLimiting;
 
     RepairThrottle(EventLoop loop, LocalView view) {
@@ -153,8 +154,13 @@ final class RepairThrottle {
     }
 
     void recordRoundTrip(int sourceId, long roundTripNanos) {
+        // The round trip also waits for both event loops. The source's is taken to be as late as this one.
+        long loopDelayNanos = 2 * Math.max(maxLoopDelayNanos, previousMaxLoopDelayNanos);
         networkBackoff.recordRoundTrip(
-                sourceId, roundTripNanos, loop.readNanos(), latencyTargetNanos / LATENCY_TARGET_PER_NETWORK_QUEUE);
+                sourceId,
+                roundTripNanos,
+                loop.readNanos(),
+                latencyTargetNanos / LATENCY_TARGET_PER_NETWORK_QUEUE + loopDelayNanos);
     }
 
     /** Records that a transfer of {@code byteCount} has ended. */
@@ -190,6 +196,7 @@ final class RepairThrottle {
         windowStartNanos = nowNanos;
         requestCount = 0;
         slowRequestCount = 0;
+        previousMaxLoopDelayNanos = maxLoopDelayNanos;
         maxLoopDelayNanos = 0;
         wasLimiting = false;
     }

@@ -81,6 +81,20 @@ class RepairThrottleTest {
     }
 
     @Test
+    void takesNoLateEventLoopsForAFullNetwork() {
+        throttle.recordRoundTrip(1, 100_000);
+        Runnable client = () -> {
+            recordFastRequest();
+            throttle.recordLoopDelay(Duration.ofMillis(4).toNanos());
+            if (throttle.startNetworkSample()) {
+                throttle.recordRoundTrip(1, Duration.ofMillis(8).toNanos());
+            }
+        };
+
+        assertThat(measureRate(45, client, false)).isBetween(90.0, 100.0);
+    }
+
+    @Test
     void neverDelaysASecondCopyForClients() {
         assertThat(measureRate(2, this::recordSlowRequest, true)).isGreaterThan(0.98 * BUDGET_MEBIBYTES);
     }

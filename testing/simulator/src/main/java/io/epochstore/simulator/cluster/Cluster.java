@@ -162,12 +162,12 @@ public final class Cluster {
         return getMachine(getMap().getNode(nodeId).name());
     }
 
-    /** Returns the newest committed map. */
     /** Returns the time since which a copy must have been intact, for a release or an existence check from {@code startNanos}. */
     public long subtractVerificationAge(long startNanos) {
         return Math.max(0, startNanos - getMap().getVerificationMaxAgeNanos());
     }
 
+    /** Returns the newest committed map. */
     public ClusterMap getMap() {
         return log.getState().map();
     }
