@@ -21,6 +21,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [sync](sync.md) | Sources announce growth; a release waits for the settle | Polling every peer each second; pulling all partitions at once; a cursor that passes a missing blob |
 | [verified-release](verified-release.md) | Members read their copies before a holder deletes its own | **Confirming from the index**; a timeout that grows with the bytes; announcements without polling |
 | [verified-duplicates](verified-duplicates.md) | A duplicate is acknowledged after its verification, during which pongs count as progress | Skipping a body by index entries; verifying again in each epoch |
+| [verification-age](verification-age.md) | Verification in disk order; each partition's time in the checkpoint, measured by two clocks | **An override that an older format drops**; a time for each copy; a scrub in disk order; a release from a whole pass |
 | [already-saved](already-saved.md) | When a write says "already saved" | Waiting for the third answer; asking by digest first |
 | [minority-reads](minority-reads.md) | A minority finds copies by seed addresses and offered maps | **Publishing the map of a restarted member's own log**; peers in the configuration |
 | [partial-partitions](partial-partitions.md) | A client reaches a node through a relay | Substitutes on a client's report; relaying each overdue request; relayed heartbeats |
@@ -55,7 +56,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [planner](planner.md) | Moves are derived from each slot's home and origin | A stored plan; trial passes; choosing nodes in the state machine |
 | [copysets](copysets.md) | Unrestricted placement | Copysets (repair 9.5 times slower) |
 | [drain-then-add](drain-then-add.md) | An add takes over a drain's unfinished copies of large partitions | Doing so for all sizes; a drain that waits for pending nodes |
-| [repair-pacing](repair-pacing.md) | Waves, and a rising floor of the repair rate | Waves of 4 GiB under load; a fixed floor |
+| [repair-pacing](repair-pacing.md) | Waves that follow the fetch rate, and a rising floor of the repair rate | Waves of 4 GiB under load; a fixed floor; waves of a fixed size; one late ping as proof of a full network |
 | [replaced-disks](replaced-disks.md) | The whole cluster refills an empty disk's partitions | An unthrottled refill in place; rebalancing the slots away |
 | [many-partition-drain](many-partition-drain.md) | Small partitions get more backfill slots | A count of blobs as the only measure of size |
 | [failure-decisions](failure-decisions.md) | Timers on every member, and a survey by a fixed sample of peers | A verdict from one signal; deadlines in the log; `UP` at registration; a random sample |

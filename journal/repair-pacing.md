@@ -65,6 +65,44 @@ After a plan's epoch the leader pauses for 0.5 ms per node, because every node p
 Decisions about health are spaced likewise. Sync reports make at most two epochs a second. While nodes refuse a write's retry
 as stale too, the leader pauses after each of those epochs for twice the retry's time, and at most 3 s.
 
+## Why added nodes filled at a third of the floor
+
+In `churn.json` the new nodes copied 30 MB/s in memory and 16 MB/s on disk, and the drain missed the settle timeout. The guess was the cost of small blobs. **That was wrong**: an idle cluster on 4 CPUs drains 4 KiB blobs at 256 MB/s.
+A log of the throttle's state showed four limits, each of which hid the next.
+
+1. **Waves.** 16 MiB for each round of reports, 0.5 to 1 s, is those 30 and 16 MB/s. A wave now holds 3 s of its receiver's measured rate. That is the option rejected above, but it grows only after the throttle has let the rate grow.
+   A fixed wave of 1 GiB instead raised the first window's GET p99 from 35 ms to 145 and 183.
+2. **Pings that waited for a CPU** were taken for a full network. One late ping in a window cut the rate to 70% of what had arrived: 7 MB/s at a floor of 20, and 19 at 60. A queue now needs three late pings in a row.
+   That alone still left 15 MB/s at a floor of 101, so the threshold also allows for twice the local loop's delay. The kernel's round-trip time would be exact, but includes the peer's delayed acknowledgments, and was not tried.
+3. **The floor's slow rise**, 37 s to its end, and a tail criterion that a node's writes always miss on a busy disk. A node with a share s of an average node's reads (at least 0.25) now tolerates 1/s times the slow reads and loop delay, and
+   its floor rises 1/s times as fast. Below s = 0.9 only its writes' mean counts, since two other members acknowledge them.
+4. **Releases.** As partitions settled, their former holders had all three members read them again, at a floor that rose as fast as the fill's. Their floor now stays at 3 MiB/s on a node that fills, or verifies for a retire or a maintenance.
+
+One node added to four, at 6,000 ops/s of the churn mix with TLS, 0.5 GB to copy, all on 4 CPUs of a busy guest. One run each, so only the large differences count:
+
+| Variant | Data | Add (s) | Worst window's p99 (ms): GET; PUT |
+|---|---|---|---|
+| Before | Memory | 29.1 | 36; 54 |
+| `wave_size=1GiB` | Memory | 41.2 (profiled); 28.9 | 183, 145; 379, 277 |
+| Before | Disk | 40.9 | 43; 73 |
+| 1, 3 and 4, and three pings | Disk | 21.4 | 27; 53 |
+| Also the loop's delay | Disk | 19.4 | 35; 48 |
+
+### The CPU time of a copied blob
+
+An idle drain of 4 KiB blobs with TLS took 46 µs of the servers' CPU time for each blob on that guest, without the compilers. Loopback TCP, the cipher, one hash and one write would take about a third of that (estimated).
+
+| Part | Share |
+|---|---|
+| Socket threads: TCP and TLS | 29% |
+| Commit thread | 9% |
+| Hash | 8% |
+| The loops: listing, encoding and comparing the pages of all sources | 10% |
+| The loops: the source's reads, one system call each | 5% |
+| The loops: indexing, callbacks and the rest, none above 5% | 35% |
+
+No part dominates, and three nodes at the floor cost about a tenth of the benchmark's cores, so nothing was changed. Pulling one source's log first would save two thirds of the pages.
+
 ## A full network
 
 Service times and the loop's delay do not show a queue in the network, so the rate grew until 16 chunks stood in it. A node now pings its source
