@@ -49,9 +49,12 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     private static final int MIN_REPORTED_BYTES = 1024;
 
+    /** From this size on, a packet's cost is mostly that of its bytes. */
+    private static final int MAX_WAITING_BYTES = 64 << 10;
+
     final NettyEventLoop loop;
 
-    private final Runnable flushTask = this::flushOutput;
+    private final FlushScheduler.Entry flushSchedule;
     private final ReceiveThreshold receiveThreshold = new ReceiveThreshold();
     private final InputBuffer input = new InputBuffer();
     private final FrameQueue output = new FrameQueue();
@@ -61,7 +64,6 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     private @Nullable ChannelHandlerContext context;
     private long unsentByteCount;
-    private boolean isFlushScheduled;
     private boolean isParsing;
     private boolean isFrameAdmitted;
     private boolean isFrameLeftInSocket;
@@ -70,6 +72,8 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     FramedConnection(NettyEventLoop loop) {
         this.loop = loop;
+        Runnable flusher = this::flushOutput;
+        flushSchedule = loop.getFlushScheduler().createEntry(() -> loop.runGuarded(flusher));
     }
 
     /** Called on the thread of {@code channel}, which has a {@link ReceiveAllocator}. */
@@ -92,6 +96,9 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     }
 
     abstract int getMaxInputFrameBytes();
+
+    /** Returns how long after its last packet a busy connection may keep the frame of {@code body} waiting for others. */
+    abstract long getFlushIntervalNanos(Object body);
 
     /** Returns how far a socket thread may read beyond the admitted frame, whose size is 0 if there is none. */
     abstract int getReadAheadBytes(int admittedFrameBytes);
@@ -185,7 +192,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         if (byteCount == FrameQueue.TOO_LARGE) {
             return false;
         }
-        scheduleFlush();
+        flushSchedule.requestFlush(unsentByteCount + byteCount < MAX_WAITING_BYTES ? getFlushIntervalNanos(body) : 0);
         addUnsentBytes(byteCount);
         return true;
     }
@@ -411,15 +418,11 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void scheduleFlush() {
-        if (!isFlushScheduled) {
-            isFlushScheduled = true;
-            loop.execute(flushTask);
-        }
+        flushSchedule.requestFlush(0);
     }
 
     /** Writes until the socket is full or one large frame has left. The rest follows after the loop's other work. */
     private void flushOutput() {
-        isFlushScheduled = false;
         long flushedBytes = 0;
         while (context != null && !output.isEmpty() && context.channel().isWritable()) {
             if (flushedBytes > Limits.CHUNK_BYTES) {

@@ -70,7 +70,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     private final ExecutorService fileWorkers;
     private final HostResolver resolver;
     private final LoopDelayMeter delayMeter;
-    private final PollPacer pollPacer = new PollPacer();
+    private final OpenLoopDetector openLoopDetector = new OpenLoopDetector();
+    private final PollPacer pollPacer = new PollPacer(openLoopDetector);
+    private final FlushScheduler flushScheduler = new FlushScheduler(this, openLoopDetector);
     private final Set<Runnable> closeListeners = new LinkedHashSet<>();
     private final Map<Lane, Integer> socketCountsByLane = new ConcurrentHashMap<>();
     private final Consumer<Throwable> uncaughtExceptionHandler;
@@ -125,14 +127,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return delayMeter.getDelayNanos();
     }
 
-    /** Has the loop poll only once in each interval while {@link #recordRequest} is frequent; 0 turns that off. Called on the loop. */
+    /** Has the loop poll only once in each interval while requests are frequent; 0 turns that off. Called on the loop. */
     public void setPollInterval(long intervalNanos) {
         pollPacer.setIntervalNanos(intervalNanos);
     }
 
-    /** Called on the loop. */
-    public void recordRequest() {
-        pollPacer.recordRequest();
+    /** Called on the loop, for each request that it sends or serves. */
+    void recordRequest() {
+        openLoopDetector.recordRequest();
+    }
+
+    FlushScheduler getFlushScheduler() {
+        return flushScheduler;
     }
 
     /** Makes the loop serve its bulk connections itself. That saves a hand-off on a loop that has no small requests to delay. */
@@ -301,7 +307,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** The loop's {@link SelectStrategy}. It sleeps outside epoll, so that no sender, timer or other thread pays to wake it. */
     private int pollSockets(IntSupplier poller, boolean hasTasks) throws Exception {
         if (!hasTasks) {
-            long sleepNanos = pollPacer.computeSleepNanos(readNanos(), readWallClockMillis());
+            long sleepNanos = pollPacer.isEnabled() ? pollPacer.computeSleepNanos(readNanos(), readWallClockMillis()) : 0;
             if (sleepNanos == 0) {
                 return SelectStrategy.SELECT;
             }

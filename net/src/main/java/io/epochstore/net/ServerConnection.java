@@ -44,6 +44,9 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     /** A TLS connection that is closed keeps its unsent responses for this long. Netty's default is 3 s. */
     private static final long TLS_CLOSE_TIMEOUT_MILLIS = 50;
 
+    /** Longer than a busy client's interval, so that the responses to its next packet usually end the wait. */
+    private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
+
     private final RpcServer server;
     private final ServerConfig config;
     private final RequestHandler handler;
@@ -117,6 +120,12 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     @Override
     int getMaxInputFrameBytes() {
         return caller == null ? Handshake.MAX_FRAME_BYTES : Limits.MAX_REQUEST_FRAME_BYTES;
+    }
+
+    /** An acknowledgment follows a sync, and so would need a packet of its own. */
+    @Override
+    long getFlushIntervalNanos(Object body) {
+        return body instanceof Response.Stored ? ACKNOWLEDGMENT_INTERVAL_NANOS : 0;
     }
 
     @Override
@@ -240,6 +249,7 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
 
     @Override
     public void dispatchRequest(long requestId, Request request, long deadlineNanos, Consumer<Response> responder) {
+        loop.recordRequest();
         config.senderListener().accept(caller == null ? null : caller.findMachine(), request);
         Consumer<Response> observedResponder =
                 config.observer().observeRequest(client, request, admission.getSendNanos(), responder);

@@ -9,9 +9,10 @@ import org.junit.jupiter.api.Test;
 class PollPacerTest {
     private static final long MILLI_NANOS = 1_000_000;
     private static final long ITERATION_NANOS = 50_000;
-    private static final long RUN_NANOS = 3 * PollPacer.CYCLE_MILLIS * MILLI_NANOS;
+    private static final long RUN_NANOS = 3 * OpenLoopDetector.CYCLE_MILLIS * MILLI_NANOS;
 
-    private final PollPacer pacer = new PollPacer();
+    private final OpenLoopDetector detector = new OpenLoopDetector();
+    private final PollPacer pacer = new PollPacer(detector);
     private long nowNanos;
 
     @BeforeEach
@@ -68,7 +69,7 @@ class PollPacerTest {
             totalSleepNanos += sleepNanos;
             nowNanos += sleepNanos + ITERATION_NANOS;
             for (requestCount += load.applyAsDouble(sleepNanos + ITERATION_NANOS); requestCount >= 1; requestCount--) {
-                pacer.recordRequest();
+                detector.recordRequest();
             }
         }
         return (double) totalSleepNanos / RUN_NANOS;

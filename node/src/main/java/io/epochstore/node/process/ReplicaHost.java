@@ -88,7 +88,6 @@ final class ReplicaHost implements RequestHandler, NodeMonitor {
 
     @Override
     public void handleRequest(Request request, long deadlineNanos, Consumer<Response> responder) {
-        loop.recordRequest();
         StorageNode node = startedNode.getNow(null);
         if (node == null) {
             responder.accept(new Response.Failure(ErrorCode.UNAVAILABLE, "the node is starting"));
