@@ -44,12 +44,12 @@ final class FlushScheduler {
             windowFrameCount++;
             intervalNanos = isListed ? Math.min(intervalNanos, minIntervalNanos) : minIntervalNanos;
             if (!isListed) {
-                isListed = true;
                 entries.add(this);
+                isListed = true;
             }
             if (!isTaskQueued) {
-                isTaskQueued = true;
                 loop.execute(flushTask);
+                isTaskQueued = true;
             }
         }
 
