@@ -21,6 +21,14 @@ abstract class LookupOperation extends ClientOperation {
             // A node outside the cover may hold the only copy of a failed write, so its answer is awaited for one tick.
             return isOverdue() || !answers.expectsPromptAnswer();
         }
+        if (!isOverdue()) {
+            // Such a node is asked next, and gets both requests in one packet.
+            read.requestEpoch(
+                    answers.route,
+                    index -> answers.getAnswer(index) == Answer.UNASKED
+                            && answers.countAnswers(Answer.ABSENT) > 0
+                            && !answers.route.isAvoided(index));
+        }
         // A node that has answered "absent" is known to be reachable.
         read.requestEpoch(answers.route, index -> answers.getAnswer(index) == Answer.ABSENT);
         return false;
