@@ -52,6 +52,7 @@ abstract class ClientOperation {
     long tickQueueEntryNanos;
 
     private final TickQueue tickQueue;
+    private final SharedEpochReads.Read firstEpochRead;
     private int tickCount;
     private long lastRetryNanos;
     private boolean isFinished;
@@ -65,6 +66,7 @@ abstract class ClientOperation {
     ClientOperation(OperationContext context, TickQueue tickQueue) {
         this.context = context;
         this.tickQueue = tickQueue;
+        firstEpochRead = context.epochReads.getNextRead();
         startNanos = context.loop.readNanos();
         tickQueueEntryNanos = startNanos;
         lastRetryNanos = startNanos;
@@ -184,7 +186,7 @@ abstract class ClientOperation {
 
     final FreshEpochRead getFreshEpochRead() {
         if (freshEpochRead == null) {
-            freshEpochRead = new FreshEpochRead(this);
+            freshEpochRead = new FreshEpochRead(this, firstEpochRead);
         }
         return freshEpochRead;
     }

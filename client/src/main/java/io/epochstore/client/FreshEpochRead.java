@@ -5,12 +5,11 @@ import io.epochstore.client.routing.Route;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.FreshEpoch;
-import io.epochstore.core.runtime.Lane;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** P6: one operation's linearizable reads of the ledger's epoch, which the nodes of its route make for it. */
+/** P6: one operation's linearizable reads of the ledger's epoch, which it shares with other operations. */
 final class FreshEpochRead {
     private final ClientOperation operation;
 
@@ -25,8 +24,22 @@ final class FreshEpochRead {
     /** The route epoch for which the ledger has been asked since the last tick, or 0. */
     private long requestedEpoch;
 
-    FreshEpochRead(ClientOperation operation) {
+    /** Whether a read that was sent for other operations is pending, and has been since the last tick. */
+    private boolean awaitsSharedRead;
+
+    /** {@code firstRead} was unsent when the operation began. */
+    FreshEpochRead(ClientOperation operation, SharedEpochReads.Read firstRead) {
         this.operation = operation;
+        operation.context.epochReads.recordMiss();
+        Peer peer = firstRead.findPeer();
+        Response response = firstRead.findResponse();
+        if (response instanceof FreshEpoch(long epoch)) {
+            recordEpoch(epoch);
+        } else if (peer != null && response == null) {
+            awaitsSharedRead = true;
+            pendingPeers.add(peer);
+            firstRead.addHandler(sharedResponse -> handleSharedResponse(peer, sharedResponse));
+        }
     }
 
     /** Returns the highest result of a read that began after the operation did, or 0. */
@@ -37,11 +50,12 @@ final class FreshEpochRead {
     /** Lets the next {@link #requestEpoch} repeat a read that has failed or is slow. */
     void permitRetry() {
         requestedEpoch = 0;
+        awaitsSharedRead = false;
     }
 
     /** Asks the next node whose index {@code isEligible} accepts, unless the route's epoch is known to be committed or was asked for. */
     void requestEpoch(Route route, IntPredicate isEligible) {
-        if (freshEpoch >= route.getEpoch() || requestedEpoch == route.getEpoch()) {
+        if (awaitsSharedRead || freshEpoch >= route.getEpoch() || requestedEpoch == route.getEpoch()) {
             return;
         }
         for (int step = 0; step < route.getPeerCount(); step++) {
@@ -51,13 +65,29 @@ final class FreshEpochRead {
                 requestedEpoch = route.getEpoch();
                 nextPeerIndex = index + 1;
                 pendingPeers.add(peer);
-                peer.sendRequest(
-                        Lane.INTERACTIVE,
-                        new GetFreshEpoch(),
-                        LookupOperation.REQUEST_TIMEOUT_NANOS,
-                        response -> handleResponse(peer, response));
+                operation.context.epochReads.sendRead(peer, response -> handleResponse(peer, response));
                 return;
             }
+        }
+    }
+
+    /** The failure of a node outside the operation's route is not the operation's, which asks its own nodes at once. */
+    private void handleSharedResponse(Peer peer, Response response) {
+        awaitsSharedRead = false;
+        if (response instanceof FreshEpoch) {
+            handleResponse(peer, response);
+            return;
+        }
+        pendingPeers.remove(peer);
+        if (!operation.isFinished()) {
+            operation.advance();
+        }
+    }
+
+    private void recordEpoch(long epoch) {
+        freshEpoch = Math.max(freshEpoch, epoch);
+        if (epoch > operation.context.router.getEpoch()) {
+            operation.awaitNewMap();
         }
     }
 
@@ -67,10 +97,7 @@ final class FreshEpochRead {
             return;
         }
         if (response instanceof FreshEpoch(long epoch)) {
-            freshEpoch = Math.max(freshEpoch, epoch);
-            if (epoch > operation.context.router.getEpoch()) {
-                operation.awaitNewMap();
-            }
+            recordEpoch(epoch);
             operation.advance();
         } else {
             operation.recordFailure(ClientOperation.convertToFailure(response));

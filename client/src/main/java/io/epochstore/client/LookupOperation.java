@@ -11,6 +11,7 @@ abstract class LookupOperation extends ClientOperation {
 
     LookupOperation(OperationContext context, TickQueue tickQueue) {
         super(context, tickQueue);
+        context.epochReads.recordLookup();
     }
 
     /** Whether {@code answers} prove the blob absent. Starts the ledger read at the first "absent", to overlap the other requests. */

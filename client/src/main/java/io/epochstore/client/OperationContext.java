@@ -33,6 +33,7 @@ final class OperationContext {
     final RecentReads recentReads = new RecentReads();
     final DuplicatePredictor duplicatePredictor = new DuplicatePredictor();
     final CacheHints cacheHints;
+    final SharedEpochReads epochReads;
     final long timeoutNanos;
 
     /** The timeout of a request that moves a chunk. It grows with the configured one, which can thus allow for a slow link. */
@@ -81,6 +82,7 @@ final class OperationContext {
         router = new Router(loop, transport, config.seeds(), config.localNodeName(), isSuspected, this::wakeMapWaiters);
         // A gateway caches small blobs itself.
         cacheHints = new CacheHints(loop, router, config.localNodeName() == null);
+        epochReads = new SharedEpochReads(loop);
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
         readPacer = new ReadPacer(timeoutNanos);
         duplicateReads = router.getDuplicateReadPolicy();
