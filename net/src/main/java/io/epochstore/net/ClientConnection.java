@@ -56,8 +56,6 @@ final class ClientConnection extends FramedConnection {
     /** Covers the resolution of the kernel's clock, so that the previous response is no progress of the next request. */
     private static final long MIN_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
-    private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
-
     private final NettyTransport transport;
     private final Endpoint target;
     private final PendingRequests pendingRequests;
@@ -165,7 +163,6 @@ final class ClientConnection extends FramedConnection {
                             + getUnsentByteCount());
         }
         lastRequestNanos = nowNanos;
-        loop.recordRequest();
         long requestId = pendingRequests.addRequest(handler, nowNanos, timeoutNanos, isExtensible(request));
         // The server counts a request's age from now, and must not drop content that a slow link has delivered at last.
         long serverTimeoutNanos = timeoutNanos + (isLargeWrite(request) ? Transport.MAX_EXTENSION_NANOS : 0);
@@ -274,15 +271,6 @@ final class ClientConnection extends FramedConnection {
     @Override
     int getMaxInputFrameBytes() {
         return isEstablished ? Limits.MAX_RESPONSE_FRAME_BYTES : Handshake.MAX_FRAME_BYTES;
-    }
-
-    /** A request that follows from a response is a later step of its operation, which has waited once. */
-    @Override
-    long getFlushIntervalNanos(Object body) {
-        boolean startsOperation = body instanceof BlobRequest.ReadInline
-                || body instanceof BlobRequest.Put
-                || body instanceof BlobRequest.CheckDigests;
-        return startsOperation && !transport.isDeliveringResponse ? REQUEST_INTERVAL_NANOS : 0;
     }
 
     @Override
@@ -529,13 +517,10 @@ final class ClientConnection extends FramedConnection {
     }
 
     private void deliverResponse(Consumer<Response> handler, Response response) {
-        transport.isDeliveringResponse = true;
         try {
             handler.accept(response);
         } catch (Throwable e) {
             loop.reportUncaughtException(e);
-        } finally {
-            transport.isDeliveringResponse = false;
         }
     }
 

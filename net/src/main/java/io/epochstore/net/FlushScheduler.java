@@ -26,6 +26,7 @@ final class FlushScheduler {
     /** The schedule of one connection. */
     final class Entry {
         private final Runnable flusher;
+        private boolean hasFrames;
         private boolean isListed;
         private long intervalNanos;
         private long lastFlushNanos;
@@ -42,7 +43,8 @@ final class FlushScheduler {
         /** Has the connection flushed, if the load permits not earlier than {@code minIntervalNanos} after its last flush. */
         void requestFlush(long minIntervalNanos) {
             windowFrameCount++;
-            intervalNanos = isListed ? Math.min(intervalNanos, minIntervalNanos) : minIntervalNanos;
+            intervalNanos = hasFrames ? Math.min(intervalNanos, minIntervalNanos) : minIntervalNanos;
+            hasFrames = true;
             if (!isListed) {
                 entries.add(this);
                 isListed = true;
@@ -53,12 +55,18 @@ final class FlushScheduler {
             }
         }
 
+        void flushIfUrgent() {
+            if (hasFrames && intervalNanos == 0) {
+                flush(loop.readNanos());
+            }
+        }
+
         private long computeWaitNanos(long nowNanos) {
             return isDense ? lastFlushNanos + intervalNanos - nowNanos : 0;
         }
 
         private void flush(long nowNanos) {
-            isListed = false;
+            hasFrames = false;
             lastFlushNanos = nowNanos;
             long windowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - windowStartNanos);
             if (windowMillis >= RATE_WINDOW_MILLIS) {
@@ -74,7 +82,7 @@ final class FlushScheduler {
     private final OpenLoopDetector detector;
     private final Runnable flushTask = this::flushDueConnections;
 
-    /** The connections with frames to write. */
+    /** Includes all connections with frames to write. */
     private List<Entry> entries = new ArrayList<>();
 
     private List<Entry> spareEntries = new ArrayList<>();
@@ -101,12 +109,15 @@ final class FlushScheduler {
         entries = spareEntries;
         for (int index = 0; index < candidates.size(); index++) {
             Entry entry = candidates.get(index);
-            long waitNanos = mayWait ? entry.computeWaitNanos(nowNanos) : 0;
+            long waitNanos = mayWait && entry.hasFrames ? entry.computeWaitNanos(nowNanos) : 0;
             if (waitNanos > 0) {
                 entries.add(entry);
                 minWaitNanos = Math.min(minWaitNanos, waitNanos);
             } else {
-                entry.flush(nowNanos);
+                entry.isListed = false;
+                if (entry.hasFrames) {
+                    entry.flush(nowNanos);
+                }
             }
         }
         candidates.clear();

@@ -98,7 +98,9 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     abstract int getMaxInputFrameBytes();
 
     /** Returns how long after its last packet a busy connection may keep the frame of {@code body} waiting for others. */
-    abstract long getFlushIntervalNanos(Object body);
+    long getFlushIntervalNanos(Object body) {
+        return 0;
+    }
 
     /** Returns how far a socket thread may read beyond the admitted frame, whose size is 0 if there is none. */
     abstract int getReadAheadBytes(int admittedFrameBytes);
@@ -126,6 +128,9 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     /** Called when input has arrived, before it is parsed. */
     void handleRead() {}
+
+    /** Called when the loop has parsed what the socket had, and is about to read the next socket. */
+    void handleReadEnd() {}
 
     /** Called before frames are parsed: after a read, and after a pause. */
     void beginBatch() {}
@@ -206,6 +211,11 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         output.addDeferredFrame(frame);
         scheduleFlush();
         addUnsentBytes(frame.getContentBytes());
+    }
+
+    /** Writes the frames that need not wait now, instead of after the loop's other work. */
+    final void flushUrgentFrames() {
+        flushSchedule.flushIfUrgent();
     }
 
     /** Queues the frames of {@code source}, which is then empty. */
@@ -382,6 +392,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
     @Override
     public final void channelReadComplete(ChannelHandlerContext readContext) {
         receiveThreshold.setMissingBytes(readContext.channel(), input.hasLargeFrame() ? input.countMissingBytes() : 0);
+        handleReadEnd();
     }
 
     @Override

@@ -132,7 +132,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         pollPacer.setIntervalNanos(intervalNanos);
     }
 
-    /** Called on the loop, for each request that it sends or serves. */
+    /** Called on the loop, for each request that it serves. */
     void recordRequest() {
         openLoopDetector.recordRequest();
     }

@@ -35,7 +35,6 @@ public final class NettyTransport implements Transport {
     private static final long FULL_SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final HandshakeLimiter handshakeLimiter;
-    boolean isDeliveringResponse;
     private final NettyEventLoop loop;
     private final ProcessVersion version;
     private final @Nullable ClientCredentials credentials;

@@ -44,8 +44,8 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     /** A TLS connection that is closed keeps its unsent responses for this long. Netty's default is 3 s. */
     private static final long TLS_CLOSE_TIMEOUT_MILLIS = 50;
 
-    /** Longer than a busy client's interval, so that the responses to its next packet usually end the wait. */
-    private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
+    /** The responses to a busy client's next packet usually end the wait much sooner. */
+    private static final long ACKNOWLEDGMENT_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(1500);
 
     private final RpcServer server;
     private final ServerConfig config;
@@ -158,6 +158,12 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     void beginBatch() {
         batchNanos = loop.readNanos();
         loopDelayNanos = loop.getQueueDelayNanos();
+    }
+
+    /** The other connections' requests add nothing to this one's packet, and would only delay it. */
+    @Override
+    void handleReadEnd() {
+        flushUrgentFrames();
     }
 
     @Override
