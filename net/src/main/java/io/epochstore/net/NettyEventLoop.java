@@ -307,7 +307,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     /** The loop's {@link SelectStrategy}. It sleeps outside epoll, so that no sender, timer or other thread pays to wake it. */
     private int pollSockets(IntSupplier poller, boolean hasTasks) throws Exception {
         if (!hasTasks) {
-            long sleepNanos = pollPacer.isEnabled() ? pollPacer.computeSleepNanos(readNanos(), readWallClockMillis()) : 0;
+            long sleepNanos =
+                    pollPacer.isEnabled() ? pollPacer.computeSleepNanos(readNanos(), readWallClockMillis()) : 0;
             if (sleepNanos == 0) {
                 return SelectStrategy.SELECT;
             }

@@ -68,6 +68,20 @@ class FlushSchedulerTest {
     }
 
     @Test
+    void flushesUrgentFramesOnceOnRequest() {
+        writeUntilFramesWait();
+        int startFlushCount = connection.flushCount;
+        connection.entry.flushIfUrgent();
+        assertThat(connection.flushCount).isEqualTo(startFlushCount);
+
+        connection.writeFrames(1, 0);
+        connection.entry.flushIfUrgent();
+        assertThat(connection.waitingCount).isZero();
+        scheduler.runFor(Duration.ofMillis(10));
+        assertThat(connection.flushCount).isEqualTo(startFlushCount + 1);
+    }
+
+    @Test
     void delaysNothingOnALoopWithSpareTime() {
         int frameCount = FlushScheduler.MIN_LOOP_REQUESTS_PER_MILLI / 2;
         runEachMillisecond(RUN_MILLIS, () -> connection.writeFrames(frameCount, INTERVAL_NANOS));
