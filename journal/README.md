@@ -135,6 +135,8 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | Entry | Decision | Rejected |
 |---|---|---|
 | [batching](batching.md) | Syncs and probes are paced, and polls only on request | Paced polls by default; longer ticks |
+| [small-request-costs](small-request-costs.md) | Where the CPU time of small requests goes with TLS; acknowledgments wait for a packet, and responses for nothing | Clients that hold their requests |
+| [shared-epoch-reads](shared-epoch-reads.md) | Misses share their ledger reads, and send them early | A common node for all clients |
 | [churn-latency](churn-latency.md) | The roofline, a cache of hot blobs, and denser training | Timed flushes; huge pages for `malloc`; a larger young generation |
 | [churn-in-memory](churn-in-memory.md) | Smaller log pages, priority for a maintenance, and digest sets without objects | `HashSet` and `LazyDigestSet` for acknowledged digests |
 | [churn-cpu](churn-cpu.md) | Where the servers' added CPU time goes | Batched verifications |
