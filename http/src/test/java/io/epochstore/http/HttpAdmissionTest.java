@@ -154,6 +154,16 @@ class HttpAdmissionTest {
     }
 
     @Test
+    void continuesAMovedRequestWithItsHeadersInsteadOfRoutingItAgain() throws Exception {
+        startServer(10);
+
+        var reply = getPath(connect(), "/continued");
+
+        assertThat(reply.body()).isEqualTo("\"request bulk\"");
+        assertThat(reply.headers()).containsEntry("first-loop", "request");
+    }
+
+    @Test
     void keepsOrderAndBodiesOfPipelinedRequestsAcrossMoves() throws Exception {
         startServer(10);
         int cycleCount = 200;
@@ -334,6 +344,11 @@ class HttpAdmissionTest {
                         "/length",
                         AccessPolicy.PUBLIC,
                         exchange -> exchange.sendJson(OK, getLoopName() + " " + exchange.getBody().length))
+                .addRoute(GET, "/continued", AccessPolicy.PUBLIC, exchange -> {
+                    String firstLoopName = getLoopName();
+                    exchange.setHeader("first-loop", firstLoopName)
+                            .moveToBulkLoop(moved -> moved.sendJson(OK, firstLoopName + " " + getLoopName()));
+                })
                 .addRoute(GET, "/hold", AccessPolicy.PUBLIC, heldExchanges::add)
                 .addRoute(POST, "/hold", AccessPolicy.PUBLIC, heldExchanges::add)
                 .addStreamingRoute(POST, "/unread", AccessPolicy.PUBLIC, heldExchanges::add);
