@@ -2,10 +2,12 @@ package io.epochstore.http;
 
 import io.epochstore.core.Payload;
 import io.epochstore.core.SealedRange;
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.net.BulkFlush;
 import io.epochstore.net.RangeRegion;
 import io.epochstore.net.TypeOfService;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -90,6 +92,7 @@ final class ResponseWriter {
         if (isBulk != isNowBulk) {
             isBulk = isNowBulk;
             TypeOfService.setBulk(channel, isBulk);
+            channel.config().setAllocator(isBulk ? AlignedBuffers.BULK_ALLOCATOR : ByteBufAllocator.DEFAULT);
         }
     }
 

@@ -12,6 +12,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
@@ -20,6 +21,7 @@ import io.epochstore.net.security.ClientCredentials;
 import io.epochstore.net.security.ServerSession;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -471,12 +473,16 @@ final class ClientConnection extends FramedConnection {
         }
         // Without decryption, receiving a response is too little work to be worth a hand-off.
         boolean isPlainBulk = credentials == null && hello.lane() == Lane.BULK;
+        boolean isServerBulk = hello.clientName().isEmpty() && hello.lane() == Lane.BULK;
         new Bootstrap()
                 .group(isPlainBulk ? loop.getNettyLoop() : loop.selectSocketThread(hello.lane()))
                 .channel(NettyEventLoop.getSocketChannelType())
                 .disableResolver()
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(
+                        ChannelOption.ALLOCATOR,
+                        isServerBulk ? AlignedBuffers.BULK_ALLOCATOR : ByteBufAllocator.DEFAULT)
                 .option(ChannelOption.RECVBUF_ALLOCATOR, new ReceiveAllocator())
                 .handler(new ChannelInitializer<Channel>() {
                     @Override

@@ -1,5 +1,6 @@
 package io.epochstore.net;
 
+import io.epochstore.core.process.AlignedBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -55,6 +56,7 @@ final class LaneRouter {
             startConnection();
         } else {
             TypeOfService.setBulk(channel, true);
+            channel.config().setAllocator(AlignedBuffers.BULK_ALLOCATOR);
             ChannelHandoff.moveChannel(channel, thread, this::startConnection);
         }
     }

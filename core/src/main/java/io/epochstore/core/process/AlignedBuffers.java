@@ -1,6 +1,8 @@
 package io.epochstore.core.process;
 
+import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledDirectByteBuf;
 import io.netty.util.ResourceLeakDetector;
@@ -39,6 +41,32 @@ public final class AlignedBuffers {
 
     public static final AlignedBuffers SHARED = new AlignedBuffers();
 
+    /** A smaller buffer would waste over a quarter of its unit. */
+    private static final int MIN_BULK_BYTES = UNIT_BYTES / 4 * 3;
+
+    /**
+     * For a server's bulk content. The lowest free units are probably still in the CPU's cache, whereas Netty's pool moves on through
+     * small pages. See {@code journal/one-pass-reads.md}.
+     */
+    public static final ByteBufAllocator BULK_ALLOCATOR = new AbstractByteBufAllocator(true) {
+        @Override
+        protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
+            return ByteBufAllocator.DEFAULT.heapBuffer(initialCapacity, maxCapacity);
+        }
+
+        @Override
+        protected ByteBuf newDirectBuffer(int initialCapacity, int maxCapacity) {
+            return initialCapacity >= MIN_BULK_BYTES && initialCapacity <= MAX_BUFFER_BYTES
+                    ? SHARED.allocateBuffer(initialCapacity, maxCapacity)
+                    : ByteBufAllocator.DEFAULT.directBuffer(initialCapacity, maxCapacity);
+        }
+
+        @Override
+        public boolean isDirectBufferPooled() {
+            return true;
+        }
+    };
+
     private static final class Slab {
         final MemorySegment memory = allocateSlab();
 
@@ -54,13 +82,13 @@ public final class AlignedBuffers {
         private final long units;
         private final @Nullable ResourceLeakTracker<ByteBuf> leakTracker = LEAK_DETECTOR.track(this);
 
-        Buffer(Slab slab, long units, int capacity) {
+        Buffer(Slab slab, long units, int capacity, int maxCapacity) {
             super(
                     UnpooledByteBufAllocator.DEFAULT,
                     slab.memory
                             .asSlice((long) Long.numberOfTrailingZeros(units) * UNIT_BYTES, capacity)
                             .asByteBuffer(),
-                    capacity);
+                    maxCapacity);
             this.slab = slab;
             this.units = units;
             clear();
@@ -68,6 +96,8 @@ public final class AlignedBuffers {
 
         @Override
         protected void deallocate() {
+            // Frees the memory of a buffer that has grown.
+            super.deallocate();
             if (leakTracker != null) {
                 leakTracker.close(this);
             }
@@ -81,7 +111,11 @@ public final class AlignedBuffers {
     AlignedBuffers() {}
 
     /** Returns an empty buffer of up to {@link #MAX_BUFFER_BYTES}, which the caller releases. It has an earlier user's bytes. */
-    public synchronized ByteBuf allocateBuffer(int capacity) {
+    public ByteBuf allocateBuffer(int capacity) {
+        return allocateBuffer(capacity, capacity);
+    }
+
+    private synchronized ByteBuf allocateBuffer(int capacity, int maxCapacity) {
         if (capacity < 1 || capacity > MAX_BUFFER_BYTES) {
             throw new IllegalArgumentException("capacity=%d, expected 1 to %d".formatted(capacity, MAX_BUFFER_BYTES));
         }
@@ -99,7 +133,7 @@ public final class AlignedBuffers {
                 long units = ((1L << unitCount) - 1) << Long.numberOfTrailingZeros(startUnits);
                 slab.usedUnits |= units;
                 slab.isResident = true;
-                return new Buffer(slab, units, capacity);
+                return new Buffer(slab, units, capacity, maxCapacity);
             }
         }
     }

@@ -3,8 +3,8 @@ package io.epochstore.store.disk;
 import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
 import io.epochstore.core.disk.DiskFile;
+import io.epochstore.core.process.AlignedBuffers;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.netty.util.ReferenceCountUtil;
 import java.io.EOFException;
@@ -256,7 +256,7 @@ final class LinuxFile implements DiskFile {
     }
 
     private @Nullable ByteBuf tryReadToBuffer(long position, byte[] header, int length, int flags) {
-        ByteBuf content = ByteBufAllocator.DEFAULT.directBuffer(length, length);
+        ByteBuf content = AlignedBuffers.BULK_ALLOCATOR.directBuffer(length, length);
         Scratch scratch = SCRATCH.get();
         MemorySegment headerBuffer = scratch.getBuffer(header.length);
         long contentAddress =
