@@ -56,3 +56,8 @@ the store's listing. The model's counterexamples found nothing in the code.
 The only reachable holder had restarted without a ledger, so the client avoided it, as it did the silent replicas. A read timed out at another node. Each further request
 then needed the hedge budget, and the read failed after 5 s without having asked the holder. No answer was wrong. The budget had lately been cut from 50 to about 5 a second for a
 slow client (scale.md). Each read now has one hedge of its own, halfway to its timeout. In the unit test, 487 of 900 such reads succeeded before, and all do now.
+
+## Seed 12440617: the sequence of a large blob
+
+`DAMAGE_IS_NOT_ABSENCE` at 0940f9b9: a large blob's file was deleted after a power loss, 0.74 s after its commit and before any checkpoint. That is the documented case that looks like a torn write,
+which the checker accepts by the record's sequence. It had read 0 from the header, since a large blob has its sequence only in its name. It now reads the name.

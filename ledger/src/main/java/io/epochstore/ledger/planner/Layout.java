@@ -10,6 +10,7 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
 import io.epochstore.ledger.state.NodeFilter;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /**
@@ -215,8 +216,25 @@ public final class Layout {
     }
 
     private long getMissingBytes(int partition, int nodeId) {
-        long heldBytes = observation.getNode(nodeId).contents().latestUsage().getByteCount(partition);
-        return getPartitionBytes(partition) - heldBytes;
+        return getFetchableBytes(partition) - getHeldBytes(partition, nodeId);
+    }
+
+    /** The size of an unsettled partition is its highest ever, which includes blobs that have expired since. Live holders show less. */
+    private long getFetchableBytes(int partition) {
+        Assignment assignment = getAssignment(partition);
+        List<Integer> sourceIds =
+                assignment.listAssignedNodeIds().stream().filter(this::isLive).toList();
+        if (sourceIds.stream().noneMatch(id -> assignment.hasEverSynced(id) && getHeldBytes(partition, id) > 0)) {
+            return getPartitionBytes(partition);
+        }
+        return sourceIds.stream()
+                .mapToLong(id -> getHeldBytes(partition, id))
+                .max()
+                .orElseThrow();
+    }
+
+    private long getHeldBytes(int partition, int nodeId) {
+        return observation.getNode(nodeId).contents().latestUsage().getByteCount(partition);
     }
 
     boolean canReceive(int partition, int nodeId) {

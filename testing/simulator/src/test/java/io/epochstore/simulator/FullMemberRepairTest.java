@@ -129,6 +129,19 @@ class FullMemberRepairTest {
                         digest -> assertThat(cluster.listIntactHolders(digest)).hasSize(3));
     }
 
+    @Test
+    void substituteIsBackfilledOnceDeletionsHaveMadeThePartitionFit() {
+        List<Digest> digests = saveBlobs(4);
+        setFreeBytes(substitute, 3 * BLOB_BYTES);
+        failLastHome();
+
+        digests.subList(0, 3).forEach(simulation.operator::purgeDigest);
+        awaitCopies();
+        environment.scheduler.runFor(DETECTION_TIME.multipliedBy(3));
+
+        assertThat(cluster.listIntactHolders(digests.getLast())).hasSize(3).contains(substitute);
+    }
+
     /** A backfill fetches every blob that the holders list, also one that no client was told is saved. */
     @Test
     void auditCountsUnsavedBlobsInTheSizeOfABackfill() {

@@ -73,7 +73,11 @@ final class RecordInspector {
         return null;
     }
 
+    /** A large blob is written before it has a sequence, so only its name has it: {@code DIGEST-SIZE-SEQUENCE}. */
     long readSequence(Location location) {
+        if (location.fileName.endsWith(".blob")) {
+            return Long.parseLong(location.fileName.replace(".blob", "").split("-", -1)[2], 16);
+        }
         return viewFile(location.fileName).getLong(location.offset + SEQUENCE_OFFSET);
     }
 
