@@ -78,6 +78,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [space-reclamation](space-reclamation.md) | Holes first, and compaction above 30% garbage | Compaction alone; segments by partition |
 | [many-large-blobs](many-large-blobs.md) | Subdirectories by sequence number | One directory; directories by digest; summary files |
 | [small-writes](small-writes.md) | Small blobs stay buffered | Direct I/O for large batches |
+| [device-operations](device-operations.md) | Duplicates share concurrent reads, and bulk verification has a shallow queue beside small writes | Preallocation, a write-ahead log, rewriting duplicates, huge pages and prefetching for the index |
 | [commit-path](commit-path.md) | Appended segments, and a repair floor that yields to a slow disk | Preallocated, zero-filled, reused or direct segments |
 | [retire-under-load](retire-under-load.md) | Reclamation pauses after each step, and releases share epochs | Deleting whole files at once; a fixed rate |
 

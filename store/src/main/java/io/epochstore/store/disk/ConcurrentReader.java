@@ -135,7 +135,7 @@ final class ConcurrentReader {
     /** Returns the result of {@code open}. */
     private int openFile(String name) {
         path.setString(0, name);
-        return LibC.OPEN.call(path.address(), LinuxFile.O_RDONLY_CLOEXEC | LinuxFile.O_DIRECT, 0, 0, 0);
+        return LinuxFile.openPath(path, LinuxFile.O_RDONLY_CLOEXEC | LinuxFile.O_DIRECT);
     }
 
     private static void closeFile(int descriptor) {

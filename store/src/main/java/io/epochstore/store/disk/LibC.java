@@ -26,6 +26,7 @@ enum LibC {
     GETPAGESIZE("getpagesize"),
     SYSCALL("syscall");
 
+    static final int EPERM = 1;
     static final int EINVAL = 22;
     static final int EOPNOTSUPP = 95;
 

@@ -29,6 +29,7 @@ final class LinuxFile implements DiskFile {
     static final int O_RDONLY_CLOEXEC = 0x80000;
     private static final int O_RDWR_CLOEXEC = 0x2 | O_RDONLY_CLOEXEC;
     static final int O_DIRECT = System.getProperty("os.arch").equals("aarch64") ? 0x10000 : 0x4000;
+    private static final int O_NOATIME = 0x40000;
     private static final int RWF_NOWAIT = 0x8;
     private static final int FADV_RANDOM = 1;
     private static final int FADV_DONTNEED = 4;
@@ -132,12 +133,20 @@ final class LinuxFile implements DiskFile {
         this.openFiles = openFiles;
         int flags = isWritable ? O_RDWR_CLOEXEC : O_RDONLY_CLOEXEC;
         try (Arena arena = Arena.ofConfined()) {
-            descriptor =
-                    callChecked(LibC.OPEN, arena.allocateFrom(path.toString()).address(), flags, 0, 0);
+            descriptor = LibC.OPEN.checkResult(openPath(arena.allocateFrom(path.toString()), flags), path);
         }
         // Every read asks for exactly what it needs, so readahead would only load other blobs.
         LibC.POSIX_FADVISE.call(descriptor, 0, 0, FADV_RANDOM, 0);
         openFiles.add(this);
+    }
+
+    /**
+     * Returns the result of {@code open}. Without {@code O_NOATIME}, the first read after each commit would update the inode, for which
+     * an event loop may wait for the file system's journal. Only a file's owner may use that flag.
+     */
+    static int openPath(MemorySegment path, int flags) {
+        int result = LibC.OPEN.call(path.address(), flags | O_NOATIME, 0, 0, 0);
+        return result == -LibC.EPERM ? LibC.OPEN.call(path.address(), flags, 0, 0, 0) : result;
     }
 
     @Override
@@ -414,8 +423,7 @@ final class LinuxFile implements DiskFile {
     /** Returns the result of {@code open}. It does not use the path, which may have been renamed. */
     private int reopenDirect(int flags) {
         try (Arena arena = Arena.ofConfined()) {
-            long link = arena.allocateFrom("/proc/self/fd/" + descriptor).address();
-            return LibC.OPEN.call(link, flags | O_DIRECT, 0, 0, 0);
+            return openPath(arena.allocateFrom("/proc/self/fd/" + descriptor), flags | O_DIRECT);
         }
     }
 

@@ -25,6 +25,8 @@ public final class PartitionLog implements Garbage {
     /** The sweeper makes up to one pass a second. */
     private static final int MIN_QUIET_SWEEP_COUNT = 10;
 
+    private static final int TAIL_ENTRY_COUNT = 64;
+
     private final IndexContext context;
     private final EntryArray entries;
     private final BitSet removedEntries = new BitSet(0);
@@ -96,8 +98,13 @@ public final class PartitionLog implements Garbage {
 
     /** Returns the index of the first entry whose sequence is above {@code sequence}, or the length. */
     public int findIndexAfter(long sequence) {
-        int low = 0;
+        // A peer's cursor is usually near the end, whose pages the search then reads anyway.
         int high = entries.getLength();
+        int low = Math.max(0, high - TAIL_ENTRY_COUNT);
+        if (low > 0 && entries.getSequence(low) > sequence) {
+            high = low;
+            low = 0;
+        }
         while (low < high) {
             int middle = (low + high) >>> 1;
             if (entries.getSequence(middle) <= sequence) {

@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -96,6 +97,23 @@ final class LocalDiskTest {
         parts.forEach(Payload::release);
         assertThat(Arrays.mismatch(Files.readAllBytes(directory.resolve("data")), expected.toByteArray()))
                 .isEqualTo(-1);
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void readsDoNotUpdateTheInode() throws IOException {
+        try (LocalDisk disk = LocalDisk.open(directory)) {
+            Path path = Files.write(directory.resolve("data"), new byte[] {7, 8});
+            Files.setAttribute(path, "lastAccessTime", FileTime.fromMillis(0));
+            try (DiskFile file = disk.openFile("data")) {
+                file.read(0, new byte[2]);
+                file.bypassCache();
+                file.read(0, new byte[2]);
+            }
+            disk.tryReadUncached(List.of(new Disk.Range("data", 0, 2)), 1, (_, _) -> {});
+
+            assertThat(Files.getAttribute(path, "lastAccessTime")).isEqualTo(FileTime.fromMillis(0));
+        }
     }
 
     @Test
