@@ -127,10 +127,9 @@ final class RecordRestorer {
     }
 
     private void restoreDigest(Digest digest, Consumer<Boolean> callback) {
-        if (pendingRecords.get(digest) instanceof List<FoundRecord> records) {
-            records.removeIf(record -> !record.location().isClaimRecord()
-                    && !context.segments().hasSegment(record.location().segmentId()));
-        }
+        listRecords(digest)
+                .removeIf(record -> !record.location().isClaimRecord()
+                        && !context.segments().hasSegment(record.location().segmentId()));
         FoundRecord record = findContentRecord(digest);
         if (record == null) {
             readableDigests.remove(digest);
