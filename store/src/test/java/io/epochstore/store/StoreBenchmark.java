@@ -267,7 +267,7 @@ final class StoreBenchmark {
         return listedCount;
     }
 
-    /** Prints the process's CPU time for each MiB that is written, read with {@link BlobStore#readHashedRange}, and verified. */
+    /** Prints the process's CPU time for each MiB that is written, read with {@link BlobStore#readRange}, and verified. */
     private void measureVerifiedReads(int size) throws IOException {
         SplittableRandom random = new SplittableRandom();
         int mebibyteCount = 512;

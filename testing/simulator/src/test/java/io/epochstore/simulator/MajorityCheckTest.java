@@ -98,7 +98,7 @@ class MajorityCheckTest {
 
         assertThat(failures).isEmpty();
         assertThat(senders).hasSize(NODE_COUNT);
-        assertThat(memberMessageCount / members.size()).isLessThan(3 * PROBE_RATE);
+        assertThat(memberMessageCount / members.size()).isLessThan(3L * PROBE_RATE);
         assertThat(getLatencyNanos(0.5))
                 .as("half of the spacing of 6.7 ms")
                 .isLessThan(2 * ROUND_TRIP_NANOS + 3_400_000);
