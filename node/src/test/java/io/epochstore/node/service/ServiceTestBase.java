@@ -44,7 +44,7 @@ public abstract class ServiceTestBase extends NodeTestBase {
         Transport transport = network.attach(new Endpoint("gateway", "gateway", 0), loop);
         Transport recordingTransport = (target, lane, request, timeoutNanos, handler) -> {
             sentRequests.add(request);
-            transport.sendRequest(target, lane, request, timeoutNanos, handler);
+            transport.sendRequest(target, lane, rewriteRequest(request), timeoutNanos, handler);
         };
         protocolClient = new ProtocolClient(loop, recordingTransport, createClientConfig(), _ -> false);
         var cache = new ChunkCache(
@@ -66,6 +66,10 @@ public abstract class ServiceTestBase extends NodeTestBase {
 
     BlobService createService(boolean isBulk) {
         return new BlobService(loop, protocolClient, resources, MEMORY_BYTES, smallBlobs, isBulk);
+    }
+
+    Request rewriteRequest(Request request) {
+        return request;
     }
 
     boolean hasTls() {

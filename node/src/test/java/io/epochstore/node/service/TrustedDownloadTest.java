@@ -9,6 +9,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -24,10 +25,17 @@ class TrustedDownloadTest extends ServiceTestBase {
 
     private byte[] content;
     private Digest digest;
+    private boolean isTrustIgnored;
 
     @Override
     boolean hasTls() {
         return true;
+    }
+
+    /** A node that ignores the trust answers as one whose copy has no tags. */
+    @Override
+    Request rewriteRequest(Request request) {
+        return isTrustIgnored && request instanceof BlobRequest.Read read ? read.withTrust(false) : request;
     }
 
     @Override
@@ -63,6 +71,19 @@ class TrustedDownloadTest extends ServiceTestBase {
     @ValueSource(ints = {MEDIUM_BYTES, LARGE_BYTES})
     void failsIfEveryCopyIsDamaged(int size) {
         saveContent(size);
+        disks.forEach(disk -> disk.corruptBlobPreservingChecksums(digest, content));
+
+        assertThat(downloadBlob()).isInstanceOf(Failed.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {MEDIUM_BYTES, LARGE_BYTES})
+    void hashesABlobWhoseFirstChunkIsNotVerified(int size) {
+        saveContent(size);
+        isTrustIgnored = true;
+        assertThat(downloadBlob()).isInstanceOf(GetResult.Found.class);
+        assertThat(listSentRequests(BlobRequest.Read.class)).allMatch(BlobRequest.Read::isHashedByReader);
+
         disks.forEach(disk -> disk.corruptBlobPreservingChecksums(digest, content));
 
         assertThat(downloadBlob()).isInstanceOf(Failed.class);
