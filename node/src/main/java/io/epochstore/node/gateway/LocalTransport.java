@@ -154,8 +154,8 @@ final class LocalTransport implements Transport {
                 return;
             }
             try {
-                handler.accept(
-                        new Response.Content(content.epoch(), content.size(), content.storedChecksum(), payload));
+                handler.accept(new Response.Content(
+                        content.epoch(), content.size(), 0, content.storedChecksum(), content.isVerified(), payload));
             } finally {
                 payload.release();
             }

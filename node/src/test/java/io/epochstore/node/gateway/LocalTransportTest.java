@@ -6,6 +6,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.FileRange;
 import io.epochstore.core.Payload;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.DeferredRead;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
@@ -17,6 +18,7 @@ import io.epochstore.testkit.Scheduler;
 import io.epochstore.testkit.SimulatedLoop;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -25,8 +27,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalTransportTest implements WritePreparer {
     private static final Endpoint LOCAL_NODE = new Endpoint("node-1", "node", 1);
@@ -113,6 +118,40 @@ class LocalTransportTest implements WritePreparer {
 
     private void handleRequest(Request request, Consumer<Response> responder) {
         responder.accept(new Response.Content(1, CONTENT.length, storedContent));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsTheVerificationOfADeferredOrRepeatedRead(boolean isCached) {
+        var verified = new Response.Content(1, CONTENT.length, 0, null, true, new Payload(CONTENT));
+        ByteBuf references = Unpooled.buffer(1);
+        storedContent = new Payload(new DeferredRead() {
+            @Override
+            public int getLength() {
+                return CONTENT.length;
+            }
+
+            @Override
+            public ReferenceCounted getReferences() {
+                return references;
+            }
+
+            @Override
+            public Response.@Nullable Content tryComplete() {
+                return isCached ? verified : null;
+            }
+
+            @Override
+            public void repeatRead(Consumer<Response> responder) {
+                responder.accept(verified);
+            }
+        });
+
+        transport.sendRequest(LOCAL_NODE, Lane.BULK, READ, TIMEOUT.toNanos(), results::add);
+        scheduler.runFor(TIMEOUT.multipliedBy(2));
+
+        assertThat(results).containsExactly(verified);
+        assertThat(references.release()).isTrue();
     }
 
     private void sendRequest(Endpoint target, Request request) {

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.client.ClientConfig;
 import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
+import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.rpc.Transport;
@@ -102,6 +104,15 @@ public abstract class ServiceTestBase extends NodeTestBase {
         waitUntil(() -> !results.isEmpty());
         assertThat(results.getFirst()).isInstanceOf(PutResult.Saved.class);
         return (PutResult.Saved) results.getFirst();
+    }
+
+    /** Returns once all three replicas hold {@code content}. No scrub will find damage to their copies. */
+    Digest saveUnscrubbedBlob(byte[] content) {
+        var settings = ledger.getMap().settings().withValue("scrub_rate", "0");
+        ledger.publishDelta(new MapDelta(ledger.getEpoch() + 1, List.of(), List.of(), List.of(), settings, null, 0));
+        Digest digest = saveBlob(content).digest();
+        waitUntil(() -> holds(0, digest) && holds(1, digest) && holds(2, digest));
+        return digest;
     }
 
     <T extends Request> List<T> listSentRequests(Class<T> type) {

@@ -7,7 +7,6 @@ import io.epochstore.client.GetResult;
 import io.epochstore.client.routing.Route;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
-import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.Request;
 import java.util.ArrayList;
@@ -139,11 +138,8 @@ class TrustedDownloadTest extends ServiceTestBase {
     }
 
     private void saveContent(int size) {
-        var settings = ledger.getMap().settings().withValue("scrub_rate", "0");
-        ledger.publishDelta(new MapDelta(ledger.getEpoch() + 1, List.of(), List.of(), List.of(), settings, null, 0));
         content = createContent(size);
-        digest = saveBlob(content).digest();
-        waitUntil(() -> holds(0, digest) && holds(1, digest) && holds(2, digest));
+        digest = saveUnscrubbedBlob(content);
     }
 
     /** Fails the test if the download succeeds with wrong bytes. */
