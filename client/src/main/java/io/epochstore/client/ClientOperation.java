@@ -53,6 +53,7 @@ abstract class ClientOperation {
 
     private final TickQueue tickQueue;
     private final SharedEpochReads.Read firstEpochRead;
+    private final long initialExtensionNanos;
     private int tickCount;
     private long lastRetryNanos;
     private boolean isFinished;
@@ -70,6 +71,7 @@ abstract class ClientOperation {
         startNanos = context.loop.readNanos();
         tickQueueEntryNanos = startNanos;
         lastRetryNanos = startNanos;
+        initialExtensionNanos = context.timeoutExtensionNanos;
     }
 
     /** Does whatever the newest map and the responses so far permit. Never called once the operation has finished. */
@@ -308,7 +310,7 @@ abstract class ClientOperation {
     }
 
     private long getRemainingNanos() {
-        return getDeadlineNanos() - context.loop.readNanos();
+        return getDeadlineNanos() + context.timeoutExtensionNanos - initialExtensionNanos - context.loop.readNanos();
     }
 
     private long computeTickIntervalNanos() {

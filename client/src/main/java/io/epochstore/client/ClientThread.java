@@ -21,7 +21,11 @@ import org.slf4j.LoggerFactory;
 final class ClientThread {
     private static final Logger LOG = LoggerFactory.getLogger(ClientThread.class);
 
+    /** Whether any client of this JVM has had a result, and so has loaded most of its code. */
+    private static volatile boolean isJvmWarm;
+
     private final NettyEventLoop eventLoop;
+    private final StartupDelayMeter startupMeter;
     private final Transport transport;
     private final ClientConfig config;
 
@@ -43,6 +47,7 @@ final class ClientThread {
         });
         transport = transportFactory.apply(eventLoop);
         loop = createLoop();
+        startupMeter = new StartupDelayMeter(eventLoop, nanos -> loop.client().extendTimeouts(nanos));
     }
 
     ClientLoop getLoop() {
@@ -58,6 +63,10 @@ final class ClientThread {
             BiConsumer<ClientLoop, Consumer<R>> operation, Consumer<R> onResult, Consumer<Throwable> onFailure) {
         Consumer<R> callback = result -> {
             completingCount = 1;
+            startupMeter.stopMeasurement();
+            if (!isJvmWarm) {
+                isJvmWarm = true;
+            }
             try {
                 onResult.accept(result);
                 failureHandlers.remove(onFailure);
@@ -71,6 +80,9 @@ final class ClientThread {
             failureHandlers.add(onFailure);
             eventLoop.execute(() -> {
                 try {
+                    if (!isJvmWarm) {
+                        startupMeter.startMeasurement();
+                    }
                     if (failureHandlers.contains(onFailure)) {
                         operation.accept(loop, callback);
                     }

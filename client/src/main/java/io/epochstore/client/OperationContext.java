@@ -59,6 +59,9 @@ final class OperationContext {
     /** The calls that await their result. {@code maxOperationCount} bounds these, and not their steps or third copies. */
     int pendingCallCount;
 
+    /** The sum of all extensions so far. An operation gets those that are added while it runs. */
+    long timeoutExtensionNanos;
+
     long cachedReadCount;
     long hedgedReadCount;
     long sharedReadCount;

@@ -91,6 +91,11 @@ public final class ProtocolClient {
         return context.getOperationCount();
     }
 
+    /** Moves the deadlines of the operations in progress. */
+    void extendTimeouts(long nanos) {
+        context.timeoutExtensionNanos += nanos;
+    }
+
     /** Returns the numbers of hedged reads, read failovers, reads that shared an answer or used a cache, and repeated replica writes. */
     public Map<String, Long> getCounters() {
         return context.getCounters();

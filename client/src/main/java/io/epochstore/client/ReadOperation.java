@@ -1,6 +1,7 @@
 package io.epochstore.client;
 
 import io.epochstore.client.ReplicaAnswers.Answer;
+import io.epochstore.client.routing.LinkWindow;
 import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.RequestWindow;
 import io.epochstore.client.routing.Route;
@@ -58,6 +59,8 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     private boolean hasTimedOut;
 
     private boolean hasReservedHedge = true;
+    private boolean hasPassedLinkWindow;
+    private boolean hasLinkSlot;
 
     /** The unanswered requests, oldest first. */
     private final List<PendingRead> pendingReads = new ArrayList<>(1);
@@ -107,8 +110,49 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void advance() {
-        if (!isQueued() && mayAddRequest()) {
+        if (tryPassLinkWindow() && !isQueued() && mayAddRequest()) {
             askNodes();
+        }
+    }
+
+    /** A small read waits for the {@link LinkWindow} before its first request. */
+    private boolean tryPassLinkWindow() {
+        if (hasPassedLinkWindow || trafficClass != TrafficClass.SMALL_READ) {
+            return true;
+        }
+        LinkWindow window = context.router.getLinkWindow();
+        if (!window.isFull()) {
+            acquireLinkSlot();
+        } else if (waiter == null) {
+            waiter = createWaiter(this::acquireLinkSlot);
+            window.addWaiter(waiter);
+        }
+        return hasPassedLinkWindow;
+    }
+
+    private void acquireLinkSlot() {
+        leaveQueues();
+        resumeTicks();
+        hasPassedLinkWindow = true;
+        hasLinkSlot = true;
+        context.router.getLinkWindow().acquireSlot();
+    }
+
+    /** A read that waits for a silent node or for a proof of absence does not load the link. */
+    private void releaseIdleLinkSlot() {
+        long nowNanos = context.loop.readNanos();
+        if (hasLinkSlot
+                && nowNanos - startNanos >= SentRequest.MAX_IDLE_NANOS
+                && pendingReads.stream()
+                        .allMatch(read -> read.request.getIdleNanos(nowNanos) >= SentRequest.MAX_IDLE_NANOS)) {
+            releaseLinkSlot();
+        }
+    }
+
+    private void releaseLinkSlot() {
+        if (hasLinkSlot) {
+            hasLinkSlot = false;
+            context.router.getLinkWindow().releaseSlot();
         }
     }
 
@@ -177,6 +221,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         markFinished();
         isFound = result instanceof GetResult.Found;
         leaveQueues();
+        releaseLinkSlot();
         reportResult(result, holder);
     }
 
@@ -302,6 +347,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void handleTick() {
+        releaseIdleLinkSlot();
         if (tryFinalAttempt()) {
             return;
         }
@@ -475,7 +521,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
         }
         for (int count = Math.min(seeds.size(), maxCount); count > 0 && mayAddRequest(); count--) {
             Peer seed = seeds.get(Math.floorMod(query.digest().word3() + askedSeedCount++, seeds.size()));
-            if (seed.getWindow(trafficClass).isFull()) {
+            if (seed.getWindow(trafficClass).isFull() || !context.router.mayAskSeed(seed)) {
                 continue;
             }
             sendQuery(seed, context.router.getEpoch(), response -> {
@@ -511,12 +557,11 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     }
 
     private void recordContent(PendingRead read, int byteCount) {
-        long sendNanos = read.request.sendNanos();
         if (trafficClass == TrafficClass.SMALL_READ) {
-            context.duplicateReads.recordSmallRead(sendNanos);
+            context.duplicateReads.recordSmallRead(read.request);
         } else {
             context.duplicateReads.recordBulkRead(byteCount);
-            context.readPacer.recordLatency(byteCount, context.loop.readNanos() - sendNanos);
+            context.readPacer.recordLatency(byteCount, context.loop.readNanos() - read.request.sendNanos());
             read.peer.getWindow(trafficClass).recordProgress();
         }
     }

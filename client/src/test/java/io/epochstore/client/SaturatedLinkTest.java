@@ -30,6 +30,7 @@ class SaturatedLinkTest {
 
     private final ScriptedCluster cluster = new ScriptedCluster();
     private final List<GetResult> results = new ArrayList<>();
+    private boolean reportsCongestion;
     private long linkIdleNanos = cluster.scheduler.readNanos();
 
     @Test
@@ -44,6 +45,32 @@ class SaturatedLinkTest {
 
         assertThat(results).isNotEmpty().hasOnlyElementsOfType(GetResult.Found.class);
         assertThat(cluster.countRequests(BlobRequest.ReadInline.class)).isLessThan(results.size() * 12L / 10);
+    }
+
+    @Test
+    void keepsTheBacklogOfASurgeOffALinkThatLosesPackets() {
+        reportsCongestion = true;
+        List<ProtocolClient> clients =
+                IntStream.range(0, 50).mapToObj(this::createClientWithMap).toList();
+        offerReads(clients, 190, 5);
+
+        offerReads(clients, 4 * 190, 2);
+
+        // Without the window the link has a queue of 2 s.
+        assertThat(Duration.ofNanos(linkIdleNanos - cluster.scheduler.readNanos()))
+                .isLessThan(Duration.ofMillis(600));
+        cluster.scheduler.runFor(Duration.ofSeconds(6));
+        assertThat(results).hasSize(2 * 4 * 190).hasOnlyElementsOfType(GetResult.Found.class);
+    }
+
+    @Test
+    void slowNodesDoNotLimitTheReadsInFlight() {
+        offerReads(List.of(cluster.client), 10, 1);
+        delayAllNodes(Duration.ofMillis(200));
+
+        offerReads(List.of(cluster.client), 100, 10);
+
+        assertThat(results).hasSizeGreaterThan(970).hasOnlyElementsOfType(GetResult.Found.class);
     }
 
     @Test
@@ -186,6 +213,11 @@ class SaturatedLinkTest {
                     handler.accept(Response.CODEC.decode(encodedResponse));
                 });
             });
+        }
+
+        @Override
+        public boolean checkLinkCongestion(Endpoint target, Lane lane) {
+            return reportsCongestion;
         }
 
         @Override

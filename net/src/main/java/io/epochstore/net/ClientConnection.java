@@ -13,6 +13,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.core.process.AlignedBuffers;
+import io.epochstore.core.rpc.ConnectionState;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.Lane;
@@ -107,7 +108,7 @@ final class ClientConnection extends FramedConnection {
         this.hello = hello;
         pendingRequests = new PendingRequests(loop.readNanos());
         socketProgress = new SocketProgress(loop.readNanos());
-        backoff = predecessor == null ? new ReconnectBackoff() : predecessor.backoff;
+        backoff = predecessor == null ? new ReconnectBackoff(!hello.clientName().isEmpty()) : predecessor.backoff;
         silenceTimeout = predecessor == null ? new SilenceTimeout() : predecessor.silenceTimeout;
     }
 
@@ -127,6 +128,16 @@ final class ClientConnection extends FramedConnection {
     /** Whether the connection is draining, or has closed and its backoff has passed. */
     boolean isReplaceable(long nowNanos) {
         return isDraining || (isClosed() && nowNanos - closeNanos >= backoffNanos);
+    }
+
+    ConnectionState getState() {
+        if (isClosed()) {
+            return ConnectionState.FAILED;
+        }
+        if (isEstablished) {
+            return ConnectionState.OPEN;
+        }
+        return isConnected() ? ConnectionState.HANDSHAKING : ConnectionState.CONNECTING;
     }
 
     /** Whether the connection closed so long ago that its backoff can be forgotten. */
@@ -183,6 +194,11 @@ final class ClientConnection extends FramedConnection {
         }
         long progressNanos = socketProgress.getProgressNanos(findChannel(), loop.readNanos());
         return progressNanos - sendNanos >= MIN_PROGRESS_NANOS ? progressNanos : sendNanos;
+    }
+
+    /** As {@link Transport#checkLinkCongestion}. */
+    boolean checkLinkCongestion() {
+        return socketProgress.checkCongestion(findChannel());
     }
 
     /** The timeouts of the other requests detect failures. */

@@ -3,6 +3,7 @@ package io.epochstore.net;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.ConnectionState;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -116,15 +117,28 @@ public final class NettyTransport implements Transport {
 
     @Override
     public long getProgressNanos(Endpoint target, Lane lane, long sendNanos) {
-        ClientConnection connection =
-                connectionsByLane.getOrDefault(lane, Map.of()).get(target);
+        ClientConnection connection = findConnection(target, lane);
         return connection == null ? sendNanos : connection.getProgressNanos(sendNanos);
     }
 
     @Override
+    public boolean checkLinkCongestion(Endpoint target, Lane lane) {
+        ClientConnection connection = findConnection(target, lane);
+        return connection != null && connection.checkLinkCongestion();
+    }
+
+    @Override
+    public ConnectionState getConnectionState(Endpoint target, Lane lane) {
+        if (credentials == null) {
+            return ConnectionState.OPEN;
+        }
+        ClientConnection connection = findConnection(target, lane);
+        return connection == null ? ConnectionState.ABSENT : connection.getState();
+    }
+
+    @Override
     public boolean isBacklogged(Endpoint target, Lane lane) {
-        ClientConnection connection =
-                connectionsByLane.getOrDefault(lane, Map.of()).get(target);
+        ClientConnection connection = findConnection(target, lane);
         return connection != null && connection.isBacklogged();
     }
 
@@ -146,6 +160,10 @@ public final class NettyTransport implements Transport {
     @Nullable
     InetSocketAddress getLocalAddress() {
         return localAddress;
+    }
+
+    private @Nullable ClientConnection findConnection(Endpoint target, Lane lane) {
+        return connectionsByLane.getOrDefault(lane, Map.of()).get(target);
     }
 
     /** Has the next sweep happen at {@code dueNanos} or earlier, within the limits of the interval. */

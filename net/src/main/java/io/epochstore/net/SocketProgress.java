@@ -19,17 +19,25 @@ final class SocketProgress {
     private static final int IPPROTO_TCP = 6;
     private static final int TCP_INFO = 11;
 
-    // Offsets in Linux's struct tcp_info. Netty's EpollTcpInfo lacks the last field.
+    // Offsets in Linux's struct tcp_info. Netty's EpollTcpInfo lacks some of them.
     private static final int UNACKED_SEGMENTS_OFFSET = 24;
     private static final int LAST_DATA_SENT_OFFSET = 44;
     private static final int LAST_DATA_RECEIVED_OFFSET = 52;
     private static final int LAST_ACK_RECEIVED_OFFSET = 56;
+    private static final int ROUND_TRIP_MICROS_OFFSET = 68;
+    private static final int RETRANSMISSIONS_OFFSET = 100;
     private static final int UNSENT_BYTES_OFFSET = 144;
+    private static final int MIN_ROUND_TRIP_MICROS_OFFSET = 148;
+    private static final int OUT_OF_ORDER_PACKETS_OFFSET = 224;
     private static final ChannelOption<ByteBuffer> INFO =
-            new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, UNSENT_BYTES_OFFSET + Integer.BYTES);
+            new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, OUT_OF_ORDER_PACKETS_OFFSET + Integer.BYTES);
 
     private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+    /** Above the 40 ms for which the kernel of a slow server delays its acknowledgment. */
+    private static final int MAX_QUEUEING_MICROS = 60_000;
+
+    private int lossCount;
     private long progressNanos;
     private long sampleNanos;
 
@@ -50,6 +58,25 @@ final class SocketProgress {
             }
         }
         return progressNanos;
+    }
+
+    /** Returns whether a packet was lost since the last call, or the round trip includes a queue. */
+    boolean checkCongestion(@Nullable Channel channel) {
+        if (!(channel instanceof EpollSocketChannel)) {
+            return false;
+        }
+        try {
+            ByteBuffer info = channel.config().getOption(INFO).order(ByteOrder.nativeOrder());
+            int lastCount = lossCount;
+            // A response that is lost as a whole leaves no gap, but takes the request's acknowledgment with it.
+            lossCount = info.getInt(OUT_OF_ORDER_PACKETS_OFFSET) + info.getInt(RETRANSMISSIONS_OFFSET);
+            return lossCount != lastCount
+                    || info.getInt(ROUND_TRIP_MICROS_OFFSET) - info.getInt(MIN_ROUND_TRIP_MICROS_OFFSET)
+                            > MAX_QUEUEING_MICROS;
+        } catch (ChannelException _) {
+            // The socket's thread has closed it.
+            return false;
+        }
     }
 
     private static long computeIdleNanos(ByteBuffer info) {

@@ -170,7 +170,7 @@ class RpcOverloadTest {
 
     @Test
     void backoffIsRandomAndGrowsFurtherAfterFailedTlsHandshakes() {
-        var backoff = new ReconnectBackoff();
+        var backoff = new ReconnectBackoff(false);
         var random = new SplittableRandom(1);
 
         assertThat(LongStream.generate(() -> backoff.drawDelayNanos(random, false))
@@ -184,6 +184,22 @@ class RpcOverloadTest {
                 .allSatisfy(nanos -> assertThat(nanos).isBetween(1_000_000_000L, 2_000_000_000L));
         backoff.reset();
         assertThat(backoff.drawDelayNanos(random, false)).isLessThanOrEqualTo(10_000_000L);
+    }
+
+    @Test
+    void clientBackoffStaysNearATenthOfTheOutage() {
+        var backoff = new ReconnectBackoff(true);
+        var random = new SplittableRandom(1);
+        long outageNanos = 0;
+        int attemptCount = 0;
+
+        for (; outageNanos < 60_000_000_000L; attemptCount++) {
+            long delayNanos = backoff.drawDelayNanos(random, false);
+            assertThat(delayNanos).isLessThanOrEqualTo(Math.min(220_000_000L + outageNanos / 8, 2_000_000_000L));
+            outageNanos += delayNanos;
+        }
+
+        assertThat(attemptCount).isLessThan(80);
     }
 
     private RawConnection connect(Endpoint server, Lane lane) throws IOException {

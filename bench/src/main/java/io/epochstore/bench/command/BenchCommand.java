@@ -96,6 +96,7 @@ public final class BenchCommand extends SupervisedCommand {
             LocalCluster cluster = temporaryCluster.startCluster(options, workload.getSpareNodeCount());
             ClusterAccess access = temporaryCluster.createAccess(workload.hasPartition(), supervisor::abortCommand);
             try (Generator generator = new Generator(access, protocol, Share.WHOLE, instanceCount, clientCount)) {
+                separateClients.configureGenerator(generator);
                 Environment environment = new Environment(
                         null,
                         (maps, _) -> new LocalFaults(workload.seed(), cluster, maps, instanceCount),

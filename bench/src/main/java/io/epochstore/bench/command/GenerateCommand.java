@@ -76,6 +76,7 @@ public final class GenerateCommand extends SupervisedCommand {
         ClusterAccess access = remote.connectCluster(supervisor);
         try (AdminClient admin = access.admin();
                 Generator generator = new Generator(access, load.getProtocol(), share, instanceCount, clientCount)) {
+            separateClients.configureGenerator(generator);
             FaultSchedule schedule =
                     remote.createSchedule(workload, generator.getObserver().getMap(), admin);
             Set<Integer> instanceIndexes =

@@ -14,9 +14,18 @@ public final class MultiClientDriver implements BlobDriver {
     private final List<BlobDriver> clients;
     private final RandomGenerator random;
 
+    /** The clients from this index on have not started, and the first one does their operations. */
+    private int startedCount;
+
     public MultiClientDriver(List<BlobDriver> clients, RandomGenerator random) {
         this.clients = List.copyOf(clients);
+        startedCount = clients.size();
         this.random = random;
+    }
+
+    /** Lets only the first {@code fraction} of the clients make requests, and always the first one. Called on the loop. */
+    public void setStartedFraction(double fraction) {
+        startedCount = Math.clamp(Math.round(fraction * clients.size()), 1, clients.size());
     }
 
     @Override
@@ -52,6 +61,7 @@ public final class MultiClientDriver implements BlobDriver {
     }
 
     private BlobDriver chooseClient() {
-        return clients.get(random.nextInt(clients.size()));
+        int index = random.nextInt(clients.size());
+        return clients.get(index < startedCount ? index : 0);
     }
 }

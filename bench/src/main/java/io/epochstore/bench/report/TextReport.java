@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 public final class TextReport {
     private static final int WINDOWS_PER_ROW = 15;
     private static final int MAX_SAMPLES = 12;
+    private static final double FULL_GOODPUT_SHARE = 0.95;
     private static final int MAX_DETAIL_LENGTH = 220;
 
     private final Report report;
@@ -55,6 +56,16 @@ public final class TextReport {
                 report.wrongOps(),
                 report.failedOps(),
                 report.permittedFailures());
+        int recoverySecond = report.series().stream()
+                .filter(second -> second.goodOps() < FULL_GOODPUT_SHARE * second.offeredOps())
+                .mapToInt(second -> second.second() + 1)
+                .max()
+                .orElse(0);
+        if (recoverySecond > 0) {
+            appendLine(
+                    "goodput  last below %.0f%% in the second that ends at %d s",
+                    100 * FULL_GOODPUT_SHARE, recoverySecond);
+        }
         appendLine(
                 "blobs    acknowledged %,d, lost %d, under-replicated %d; below 2 copies for %.1f s; 3 copies %s",
                 report.acknowledgedBlobs(),

@@ -1,6 +1,7 @@
 package io.epochstore.bench.run;
 
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.bench.RunClock;
 import io.epochstore.bench.driver.BlobDriver;
 import io.epochstore.bench.driver.GrpcDriver;
 import io.epochstore.bench.driver.HttpDriver;
@@ -24,6 +25,7 @@ import java.net.InetAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
@@ -31,6 +33,8 @@ import java.util.stream.IntStream;
 public final class Generator implements AutoCloseable {
     /** Each instance needs its own loopback address in a workload with a partition. */
     public static final int MAX_INSTANCE_COUNT = 250;
+
+    private static final long COLD_START_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final ClusterAccess access;
     private final Protocol protocol;
@@ -42,6 +46,9 @@ public final class Generator implements AutoCloseable {
     private final List<ConnectionOpener> connectionOpeners = new ArrayList<>();
     private final List<GrpcDriver> grpcDrivers = new ArrayList<>();
     private final List<ClientInstance> instances;
+
+    /** Negative if all clients make requests from the beginning. */
+    private double coldStartSeconds = -1;
 
     public Generator(ClusterAccess access, Protocol protocol, Share share, int instanceCount) {
         this(access, protocol, share, instanceCount, instanceCount);
@@ -57,6 +64,29 @@ public final class Generator implements AutoCloseable {
         this.instances = IntStream.range(0, instanceCount)
                 .mapToObj(localIndex -> createInstance(localIndex, instanceCount))
                 .toList();
+    }
+
+    /**
+     * Keeps all clients but one of each instance without a map and connections until the timed phases begin, and has them start evenly
+     * over the first {@code seconds}. That one client does the operations of those that have not started.
+     */
+    public void deferClients(double seconds) {
+        coldStartSeconds = seconds;
+        connectionOpeners.clear();
+        for (ClientInstance instance : instances) {
+            if (instance.driver() instanceof MultiClientDriver driver) {
+                instance.loop().execute(() -> driver.setStartedFraction(0));
+            }
+        }
+    }
+
+    /** Starts the clients of {@link #deferClients}, if there are any, from the time 0 of {@code clock}. */
+    void scheduleClientStarts(RunClock clock) {
+        for (ClientInstance instance : instances) {
+            if (coldStartSeconds >= 0 && instance.driver() instanceof MultiClientDriver driver) {
+                instance.loop().execute(() -> startDueClients(instance, driver, clock));
+            }
+        }
     }
 
     public AdminClient getAdmin() {
@@ -110,6 +140,14 @@ public final class Generator implements AutoCloseable {
         grpcDrivers.forEach(GrpcDriver::close);
         loops.forEach(NettyEventLoop::close);
         observer.close();
+    }
+
+    private void startDueClients(ClientInstance instance, MultiClientDriver driver, RunClock clock) {
+        double fraction = (double) clock.readNanos() / Math.max(1, RunClock.toNanos(coldStartSeconds));
+        driver.setStartedFraction(Math.clamp(fraction, 0.0, 1.0));
+        if (fraction < 1) {
+            instance.loop().schedule(COLD_START_STEP_NANOS, () -> startDueClients(instance, driver, clock));
+        }
     }
 
     private ClientInstance createInstance(int localIndex, int instanceCount) {

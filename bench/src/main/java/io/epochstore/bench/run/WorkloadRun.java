@@ -175,6 +175,7 @@ public final class WorkloadRun {
             throws InterruptedException {
         log.accept("warming up for %.0f s, then running for %.0f s"
                 .formatted(workload.warmupSeconds(), workload.getDurationSeconds()));
+        generator.scheduleClientStarts(clock);
         List<CompletableFuture<?>> loads = new ArrayList<>();
         for (int index = 0; index < recorders.size(); index++) {
             loads.add(new OpenLoop(context, index, workload, rateScale, clock, recorders.get(index)).startLoad());

@@ -35,9 +35,13 @@ public final class DuplicateReadPolicy {
 
     private static final double IDLE_CREDIT = CREDIT_DECAY_NANOS / NANOS_PER_DUPLICATE;
 
+    /** After this silence TCP has lost two retransmissions, and a new request to another node is faster than its next one. */
+    private static final long TCP_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
     private static final long MAX_CREDIT_BYTES = 32L * Limits.CHUNK_BYTES;
 
     private final EventLoop loop;
+    private final LinkWindow linkWindow;
     private long meanLatencyNanos;
     private long lastLatencyNanos;
     private long lastSampleNanos;
@@ -47,19 +51,21 @@ public final class DuplicateReadPolicy {
     private long creditNanos;
     private long creditBytes = Limits.MAX_INLINE_BYTES;
 
-    DuplicateReadPolicy(EventLoop loop) {
+    DuplicateReadPolicy(EventLoop loop, LinkWindow linkWindow) {
+        this.linkWindow = linkWindow;
         this.loop = loop;
         creditNanos = loop.readNanos();
     }
 
     /** Records the first answer with content to a small read. Later ones say nothing about the fastest node. */
-    public void recordSmallRead(long sendNanos) {
+    public void recordSmallRead(SentRequest request) {
         long nowNanos = loop.readNanos();
         long oldNanos = getMeanLatencyNanos();
-        lastLatencyNanos = nowNanos - sendNanos;
+        lastLatencyNanos = nowNanos - request.sendNanos();
         long changeNanos = lastLatencyNanos - oldNanos;
         meanLatencyNanos = oldNanos + changeNanos / (changeNanos > 0 ? RISING_SAMPLE_COUNT : FALLING_SAMPLE_COUNT);
         lastSampleNanos = nowNanos;
+        linkWindow.recordRead(request, meanLatencyNanos, nowNanos);
         unansweredDuplicateCount = 0;
         if (nowNanos - creditNanos >= SentRequest.MAX_IDLE_NANOS) {
             decayCredit();
@@ -96,6 +102,10 @@ public final class DuplicateReadPolicy {
             return true;
         }
         long nowNanos = loop.readNanos();
+        if (linkWindow.isNarrow()) {
+            // The window bounds these duplicates, and its other reads wait behind this one.
+            return pending.getIdleNanos(nowNanos) >= TCP_BACKOFF_NANOS;
+        }
         long ageNanos = nowNanos - pending.sendNanos();
         boolean isOverdue = ageNanos >= getCongestionDelayNanos()
                 || (ageNanos >= SentRequest.MAX_IDLE_NANOS && !pending.isInTransfer(nowNanos));

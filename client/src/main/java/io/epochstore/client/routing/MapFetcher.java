@@ -8,6 +8,7 @@ import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.Response.MapUpdate;
+import io.epochstore.core.rpc.ConnectionState;
 import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
@@ -35,6 +36,15 @@ final class MapFetcher {
     /** Replaces that time while an answer is arriving, since its source may have a slow link of its own. It doubles likewise. */
     private static final long TRANSFER_OVERDUE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /**
+     * Replaces it likewise while a source that has accepted the connection is in its TLS handshake. It is probably busy with those of
+     * other new clients, and so are the other seeds.
+     */
+    private static final long HANDSHAKE_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** Leaves an operation the time to try several paused seeds. */
+    private static final long MAX_HANDSHAKE_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     /** The least time after a request that brought nothing, while a newer map is known to exist. */
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
@@ -46,6 +56,9 @@ final class MapFetcher {
 
     /** It then asks all seeds in this many batches, which takes about 2 s. */
     private static final int SEED_BATCH_COUNT = 5;
+
+    /** The limit of a batch while seeds accept connections, each of which costs one of them a handshake. */
+    private static final int MAX_BUSY_SEED_BATCH_SIZE = 3;
 
     /** In a lasting outage or overload, the batches ask each seed once in this time. */
     private static final double SEED_BUDGET_REFILL_SECONDS = 10;
@@ -114,6 +127,9 @@ final class MapFetcher {
 
     private void askSeedBatch() {
         int batchSize = Math.ceilDiv(router.listSeeds().size(), SEED_BATCH_COUNT);
+        if (countHandshakes() > 0) {
+            batchSize = Math.min(batchSize, MAX_BUSY_SEED_BATCH_SIZE);
+        }
         for (int count = 1; count < batchSize && seedBudget.tryAcquireToken(); count++) {
             askAnyNode();
         }
@@ -138,9 +154,20 @@ final class MapFetcher {
         long transferCount = pendingRequests.stream()
                 .filter(request -> request.isInTransfer(nowNanos))
                 .count();
-        return transferCount > 0
-                ? TRANSFER_OVERDUE_NANOS << Math.min(transferCount - 1, 5)
+        if (transferCount > 0) {
+            return TRANSFER_OVERDUE_NANOS << Math.min(transferCount - 1, 5);
+        }
+        long handshakeCount = countHandshakes();
+        return handshakeCount > 0
+                ? Math.min(handshakeCount * HANDSHAKE_OVERDUE_NANOS, MAX_HANDSHAKE_OVERDUE_NANOS)
                 : Math.min(overdueNanos << Math.min(pendingRequests.size() - 1, 5), MAX_OVERDUE_NANOS);
+    }
+
+    private long countHandshakes() {
+        return pendingRequests.stream()
+                .filter(request -> request.transport().getConnectionState(request.target(), request.lane())
+                        == ConnectionState.HANDSHAKING)
+                .count();
     }
 
     private void askAnyNode() {

@@ -14,6 +14,7 @@ import io.epochstore.core.message.Response.FreshEpoch;
 import io.epochstore.core.message.Response.Holdings;
 import io.epochstore.core.message.Response.Pong;
 import io.epochstore.core.message.Response.Stored;
+import io.epochstore.core.rpc.ConnectionState;
 import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
@@ -84,7 +85,7 @@ public final class Peer {
     Peer(Router router, EventLoop loop, Transport transport, int nodeId, Endpoint endpoint) {
         this.router = router;
         this.loop = loop;
-        path = new PeerPath(router.getPathMonitor(), loop, transport, nodeId, endpoint);
+        path = new PeerPath(router.getPathMonitor(), router.getConnectionPacer(), loop, transport, nodeId, endpoint);
         this.nodeId = nodeId;
         this.endpoint = endpoint;
         slowUploadsEndNanos = loop.readNanos();
@@ -122,6 +123,10 @@ public final class Peer {
 
     public void markSlowForUploads() {
         slowUploadsEndNanos = loop.readNanos() + SLOW_UPLOADS_NANOS;
+    }
+
+    ConnectionState getConnectionState() {
+        return path.getConnectionState();
     }
 
     /** Describes a request that is sent now on {@code lane}, so that its sender can follow its progress. */

@@ -7,6 +7,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Request.Ping;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.ConnectionState;
 import io.epochstore.core.rpc.SentRequest;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
@@ -20,7 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The way of a client's requests to one node: direct, or through another node if only that reaches it.
+ * The way of a client's requests to one node: direct, or through another node if only that reaches it, or if {@link ConnectionPacer}
+ * defers the connection.
  *
  * <p>A node that is silent gets a ping, and if that stays unanswered too, pings through other nodes. The first of those that is
  * answered promptly selects its relay. A stopped or overloaded node answers none, and so gets no more load than the pings. See
@@ -36,7 +38,19 @@ final class PeerPath {
     private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long DIRECT_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Half of the time after which the transport closes an idle connection. */
+    private static final long KNOWN_OPEN_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** Replaces {@link #SILENCE_NANOS} while the connection is deferred, since the ping would open it. */
+    private static final long DEFERRED_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** The unanswered requests that {@link ConnectionPacer} has sent through this node. */
+    int relayedCallCount;
+
+    boolean isRelayCandidate;
+
     private final PathMonitor monitor;
+    private final ConnectionPacer pacer;
     private final EventLoop loop;
     private final Transport transport;
     private final int nodeId;
@@ -47,6 +61,12 @@ final class PeerPath {
 
     private @Nullable Endpoint relay;
     private boolean isWatched;
+    private boolean isConnectionDeferred;
+
+    /** Whether a relay could not reach the node, which only a connection of the client's own can confirm. */
+    private boolean needsConnection;
+
+    private long directAnswerNanos;
 
     /** The time of the last answer on the present path, or of the first request after an idle time. */
     private long progressNanos;
@@ -59,8 +79,15 @@ final class PeerPath {
     private long nextSearchNanos;
     private long nextDirectPingNanos;
 
-    PeerPath(PathMonitor monitor, EventLoop loop, Transport transport, int nodeId, Endpoint endpoint) {
+    PeerPath(
+            PathMonitor monitor,
+            ConnectionPacer pacer,
+            EventLoop loop,
+            Transport transport,
+            int nodeId,
+            Endpoint endpoint) {
         this.monitor = monitor;
+        this.pacer = pacer;
         this.loop = loop;
         this.transport = transport;
         this.nodeId = nodeId;
@@ -68,6 +95,19 @@ final class PeerPath {
         nextSearchNanos = loop.readNanos();
         nextDirectPingNanos = nextSearchNanos;
         lastResponseNanos = nextSearchNanos - Long.MAX_VALUE / 2;
+        directAnswerNanos = lastResponseNanos;
+    }
+
+    ConnectionState getConnectionState() {
+        return transport.getConnectionState(endpoint, Lane.INTERACTIVE);
+    }
+
+    /** Records that the node has answered on its own connection. */
+    void offerAsRelay() {
+        if (!isRelayCandidate) {
+            isRelayCandidate = true;
+            pacer.addRelay(this);
+        }
     }
 
     long getSilenceNanos() {
@@ -86,7 +126,12 @@ final class PeerPath {
     /** As {@link Transport#sendRequest}. The request may fail with {@code UNREACHABLE} if a relay is selected meanwhile. */
     void sendRequest(Lane lane, Request request, long timeoutNanos, Consumer<Response> handler) {
         if (nodeId == Peer.SEED_ID || !(request instanceof Relayable)) {
-            transport.sendRequest(endpoint, lane, request, timeoutNanos, handler);
+            transport.sendRequest(endpoint, lane, request, timeoutNanos, response -> {
+                if (response instanceof Response.MapUpdate) {
+                    offerAsRelay();
+                }
+                handler.accept(response);
+            });
             return;
         }
         if (!pendingCalls.isLinked()) {
@@ -95,7 +140,40 @@ final class PeerPath {
         var call = new Call(checkRelayed() ? relay : null, request instanceof BlobRequest.ReadInline, handler);
         call.insertBefore(pendingCalls);
         watchSilence();
-        transmitRequest(call.callRelay, lane, request, timeoutNanos, call);
+        boolean mayDefer =
+                relay == null && lane == Lane.INTERACTIVE && progressNanos - directAnswerNanos >= KNOWN_OPEN_NANOS;
+        if (!mayDefer || !trySendWithoutConnection(request, timeoutNanos, call)) {
+            transmitRequest(call.callRelay, lane, request, timeoutNanos, call);
+        }
+    }
+
+    /** Sends the request through a connected node if this one's connection is deferred, and opens that once the pacer permits. */
+    private boolean trySendWithoutConnection(Request request, long timeoutNanos, Call call) {
+        ConnectionState state = getConnectionState();
+        if (state == ConnectionState.OPEN || state == ConnectionState.FAILED || needsConnection) {
+            isConnectionDeferred = false;
+        } else if (state == ConnectionState.ABSENT) {
+            isConnectionDeferred = pacer.isActive();
+        }
+        PeerPath relayPath = isConnectionDeferred ? pacer.findRelay() : null;
+        if (relayPath == null) {
+            return false;
+        }
+        if (state == ConnectionState.ABSENT && pacer.tryAcquireConnection()) {
+            sendPing(null, response -> observeResponse(null, response));
+        }
+        relayPath.relayedCallCount++;
+        transmitRequest(relayPath.endpoint, Lane.INTERACTIVE, request, timeoutNanos, response -> {
+            relayPath.relayedCallCount--;
+            ErrorCode code = response instanceof Failure failure ? failure.code() : null;
+            needsConnection |= code == ErrorCode.UNREACHABLE;
+            if (code != ErrorCode.UNREACHABLE && code != ErrorCode.TIMEOUT) {
+                lastResponseNanos = loop.readNanos();
+                recordProgress();
+            }
+            call.completeCall(response);
+        });
+        return true;
     }
 
     /** Describes a request that is sent now. */
@@ -114,7 +192,10 @@ final class PeerPath {
             if (nowNanos - pingNanos >= PROMPT_PONG_NANOS) {
                 searchRelay();
             }
-        } else if (nowNanos - progressNanos >= Math.max(SILENCE_NANOS, monitor.getCongestionDelayNanos())
+        } else if (nowNanos - progressNanos
+                        >= Math.max(
+                                isConnectionDeferred ? DEFERRED_SILENCE_NANOS : SILENCE_NANOS,
+                                monitor.getCongestionDelayNanos())
                 && monitor.tryAcquirePing()) {
             hasPinged = true;
             pingNanos = nowNanos;
@@ -168,6 +249,10 @@ final class PeerPath {
             recordProgress();
             if (callRelay == null) {
                 monitor.recordDirectAnswer(endpoint);
+                directAnswerNanos = progressNanos;
+                isConnectionDeferred = false;
+                needsConnection = false;
+                offerAsRelay();
             }
         }
     }

@@ -32,6 +32,7 @@ public final class RequestWindow {
 
     /** An operation's entry in the queues of one or more windows. */
     public static final class Waiter {
+        final long startNanos;
         final long lateNanos;
         final long shedNanos;
 
@@ -55,6 +56,7 @@ public final class RequestWindow {
                 int windowCount,
                 boolean hasPriority,
                 Consumer<Boolean> callback) {
+            startNanos = nowNanos;
             lateNanos = deadlineNanos - timeoutNanos / LATE_TIMEOUT_DIVISOR;
             shedNanos = nowNanos + timeoutNanos / OVERLOAD_WAIT_DIVISOR;
             missingSlotCount = windowCount;

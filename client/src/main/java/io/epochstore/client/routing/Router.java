@@ -5,6 +5,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.MapHistory;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.rpc.ConnectionState;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
@@ -37,11 +38,13 @@ public final class Router {
     private final List<Peer> seeds;
     private final HedgePolicy hedgePolicy;
     private final DuplicateReadPolicy duplicateReads;
+    private final LinkWindow linkWindow;
     private final RequestBudget retryBudget;
     private final MapHistory history = new MapHistory();
     private final MapFetcher fetcher;
     private final MapVerifier verifier;
     private final PathMonitor pathMonitor;
+    private final ConnectionPacer connectionPacer;
     private final Map<Integer, Peer> peersById = new HashMap<>();
     private final Runnable mapListener;
 
@@ -69,8 +72,10 @@ public final class Router {
         this.mapListener = mapListener;
         fullUntilNanos = loop.readNanos();
         hedgePolicy = new HedgePolicy(loop);
-        duplicateReads = new DuplicateReadPolicy(loop);
+        linkWindow = new LinkWindow(loop);
+        duplicateReads = new DuplicateReadPolicy(loop, linkWindow);
         pathMonitor = new PathMonitor(loop, history, createControlBudget(), duplicateReads::getCongestionDelayNanos);
+        connectionPacer = new ConnectionPacer(this, loop);
         retryBudget = new RequestBudget(
                 loop, this::getStartedOperationCount, MAX_RETRY_BURST, RETRIES_PER_SECOND, RETRIES_PER_OPERATION);
         this.seeds = seeds.stream()
@@ -157,8 +162,18 @@ public final class Router {
         return duplicateReads;
     }
 
+    public LinkWindow getLinkWindow() {
+        return linkWindow;
+    }
+
     public List<Peer> listSeeds() {
         return seeds;
+    }
+
+    /** Whether a read may try {@code seed}. While a first map is on its way, that would only add handshakes. */
+    public boolean mayAskSeed(Peer seed) {
+        return seed.getConnectionState() != ConnectionState.ABSENT
+                || (findMap() != null && connectionPacer.tryAcquireConnection());
     }
 
     /** Records that the client has refused an operation because it has too many. May be called from any thread. */
@@ -191,6 +206,10 @@ public final class Router {
 
     PathMonitor getPathMonitor() {
         return pathMonitor;
+    }
+
+    ConnectionPacer getConnectionPacer() {
+        return connectionPacer;
     }
 
     boolean isClientFull() {

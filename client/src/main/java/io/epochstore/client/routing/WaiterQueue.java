@@ -25,6 +25,12 @@ final class WaiterQueue {
     private long firstBehindNanos;
     private long lastBehindNanos;
 
+    /** Returns how long the oldest entry has waited, or 0 if there is none. */
+    long getMaxWaitNanos(long nowNanos) {
+        removeCancelledWaiters();
+        return waiters.isEmpty() ? 0 : nowNanos - waiters.getFirst().startNanos;
+    }
+
     boolean isEmpty() {
         return waiters.isEmpty();
     }

@@ -19,6 +19,11 @@ public record SentRequest(Transport transport, Endpoint target, Lane lane, long 
         return hasProgress(2 * Transport.OVERTAKING_NANOS, nowNanos);
     }
 
+    /** Returns for how long the connection has moved no bytes that the request may be waiting for. */
+    public long getIdleNanos(long nowNanos) {
+        return nowNanos - transport.getProgressNanos(target, lane, sendNanos);
+    }
+
     private boolean hasProgress(long minAgeNanos, long nowNanos) {
         if (nowNanos - sendNanos < minAgeNanos) {
             return false;

@@ -36,6 +36,19 @@ public interface Transport {
     }
 
     /**
+     * Whether the network, as opposed to the server, delays the connection's responses: packets were lost since the last call, or they
+     * queue. Takes a system call.
+     */
+    default boolean checkLinkCongestion(Endpoint target, Lane lane) {
+        return false;
+    }
+
+    /** Returns {@code OPEN} for any endpoint if a new connection costs little, as it does without TLS. */
+    default ConnectionState getConnectionState(Endpoint target, Lane lane) {
+        return ConnectionState.OPEN;
+    }
+
+    /**
      * Whether the connection's unsent bytes exceed its share of the process's memory for them. See {@link WriteTargets}.
      */
     default boolean isBacklogged(Endpoint target, Lane lane) {

@@ -4,6 +4,8 @@ import io.epochstore.core.process.MachineIdentity;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,8 +46,11 @@ public final class ClientCredentials {
      */
     public static ClientCredentials load(Path caFile, String token) throws IOException {
         WatchedFiles<SslContext> context = new WatchedFiles<>(
-                files -> TlsContexts.createRpcClientContext(
-                        null, null, files.getFirst().parseCertificates()),
+                files -> {
+                    List<X509Certificate> authorities = files.getFirst().parseCertificates();
+                    authorities.stream().findFirst().ifPresent(CertificateWarmUp::validateOnce);
+                    return TlsContexts.createRpcClientContext(null, null, authorities);
+                },
                 caFile);
         AtomicLong lastReloadNanos = new AtomicLong(System.nanoTime());
         Runnable reloader = () -> {

@@ -1,0 +1,139 @@
+package io.epochstore.client.routing;
+
+import io.epochstore.core.rpc.SentRequest;
+import io.epochstore.core.runtime.EventLoop;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits one client's small reads at all nodes together while its link is congested. The nodes' {@link RequestWindow}s never bind a client that
+ * has few reads at each node, and many such clients fill a shared link until TCP loses most of their responses' time in backoffs.
+ * The limit is what the client's recent rate needs at an acceptable latency. A slow node or disk sets none. See
+ * {@code journal/bugs/reads-fail-briefly-after-surge.md}.
+ */
+public final class LinkWindow {
+    private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final double RATE_DECAY_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long RATE_UPDATE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A latency that has lasted for two such periods counts as that of the path. */
+    private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+    private static final long CONGESTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A read that has waited longer adds slots, so the clients with the longest backlogs get more of the link. */
+    private static final long ORDINARY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
+
+    private static final long WAIT_NANOS_PER_SLOT = TimeUnit.MILLISECONDS.toNanos(600);
+
+    private static final int MAX_NARROW_SLOT_COUNT = 4;
+    private static final int UNLIMITED = Integer.MAX_VALUE;
+
+    private final EventLoop loop;
+    private final WaiterQueue waiters = new WaiterQueue();
+    private int slotLimit = UNLIMITED;
+    private int usedSlotCount;
+    private boolean isCallingWaiters;
+    private boolean isCheckScheduled;
+    private long linkCheckNanos;
+    private long congestionEndNanos;
+
+    private double decayedReadCount;
+    private long decayNanos;
+    private long periodStartNanos;
+    private long periodMinLatencyNanos = Long.MAX_VALUE;
+    private long baseLatencyNanos = Long.MAX_VALUE;
+
+    LinkWindow(EventLoop loop) {
+        this.loop = loop;
+        decayNanos = loop.readNanos();
+        periodStartNanos = decayNanos;
+        linkCheckNanos = decayNanos - CHECK_INTERVAL_NANOS;
+        congestionEndNanos = decayNanos;
+    }
+
+    /** Whether a new read must wait. */
+    public boolean isFull() {
+        return usedSlotCount >= slotLimit || !waiters.isEmpty();
+    }
+
+    /** Whether so few reads may be in flight that one stalled connection stops most of them. */
+    boolean isNarrow() {
+        return slotLimit <= MAX_NARROW_SLOT_COUNT;
+    }
+
+    public void addWaiter(RequestWindow.Waiter waiter) {
+        waiters.addWaiter(waiter);
+        scheduleCheck();
+    }
+
+    /** Takes the slot of one read, even of a full window. */
+    public void acquireSlot() {
+        usedSlotCount++;
+    }
+
+    public void releaseSlot() {
+        usedSlotCount--;
+        if (!waiters.isEmpty()) {
+            callWaiters();
+        }
+    }
+
+    private void scheduleCheck() {
+        if (!isCheckScheduled && !waiters.isEmpty()) {
+            isCheckScheduled = true;
+            loop.schedule(CHECK_INTERVAL_NANOS, () -> {
+                isCheckScheduled = false;
+                callWaiters();
+                scheduleCheck();
+            });
+        }
+    }
+
+    private void callWaiters() {
+        if (isCallingWaiters) {
+            return;
+        }
+        isCallingWaiters = true;
+        try {
+            for (long nowNanos = loop.readNanos(); mayCallWaiter(nowNanos); ) {
+                waiters.grantSlot(nowNanos);
+            }
+        } finally {
+            isCallingWaiters = false;
+        }
+    }
+
+    private boolean mayCallWaiter(long nowNanos) {
+        long extraSlotCount =
+                Math.max(0, waiters.getMaxWaitNanos(nowNanos) - ORDINARY_WAIT_NANOS) / WAIT_NANOS_PER_SLOT;
+        return !waiters.isEmpty() && usedSlotCount < slotLimit + extraSlotCount;
+    }
+
+    /** Records the request that has completed a read, and the mean latency of the recent ones. */
+    void recordRead(SentRequest request, long meanLatencyNanos, long nowNanos) {
+        long latencyNanos = nowNanos - request.sendNanos();
+        if (nowNanos - decayNanos >= RATE_UPDATE_NANOS) {
+            decayedReadCount *= StrictMath.exp((decayNanos - nowNanos) / RATE_DECAY_NANOS);
+            decayNanos = nowNanos;
+        }
+        decayedReadCount++;
+        if (nowNanos - periodStartNanos >= BASE_PERIOD_NANOS) {
+            periodStartNanos = nowNanos;
+            baseLatencyNanos = periodMinLatencyNanos;
+            periodMinLatencyNanos = Long.MAX_VALUE;
+        }
+        periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
+        baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
+        long targetNanos = baseLatencyNanos + MAX_QUEUEING_NANOS;
+        if (latencyNanos > targetNanos && nowNanos - linkCheckNanos >= CHECK_INTERVAL_NANOS) {
+            linkCheckNanos = nowNanos;
+            if (request.transport().checkLinkCongestion(request.target(), request.lane())) {
+                congestionEndNanos = nowNanos + CONGESTION_EXPIRY_NANOS;
+            }
+        }
+        slotLimit = meanLatencyNanos > targetNanos && nowNanos - congestionEndNanos < 0
+                ? 1 + (int) (decayedReadCount * targetNanos / RATE_DECAY_NANOS)
+                : UNLIMITED;
+    }
+}
