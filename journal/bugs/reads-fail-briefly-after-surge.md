@@ -1,12 +1,34 @@
-# Operations fail for about 10 s after a surge on a saturated link (open)
+# Operations failed for about 10 s after a surge on a saturated link
 
 **Found by** the runs for [reads-fail-after-surge](reads-fail-after-surge.md), of which this is the remainder.
 
 **Symptom.** 50 clients use half of a link of 50 Mbit/s, and four times that load for 3 s. [The target](../../docs/benchmark.md) is no failure from 2 s after a surge. In one run, 374 reads and 8 writes failed as
 `UNAVAILABLE` from 2 to 12 s after it, and none in the next 20 s.
 
-**Cause.** The link needs about 5 s for the surge's backlog, and responses that nodes have written to their sockets cannot be withdrawn. Operations that start meanwhile wait behind them, and time out after 5 s.
+**Cause.** The surge leaves 16 MB of backlog, which a fair queue would serve within 2.6 s. But every read was sent at once, since a client's windows are per node and never below 32 requests.
+So 500 responses competed for a buffer that holds 17. Connections then spent seconds in TCP's backoff, and the duplicates of their reads took a quarter of the link.
 
-**Attempts.** The variants of the client in the earlier entry all ended the failures after 10 s or later. Nothing was tried on the nodes' side.
+**Fix.** `LinkWindow` limits a client's small reads at all nodes together, to its recent rate times its best latency plus 100 ms, and at least one. The backlog then waits in the clients.
+Each figure is one surge, on 4 CPUs of a busy machine.
 
-**Test.** It is expected to fail: `bin/reproduce reads-fail-briefly-after-surge`.
+| Client | Failed GETs from 2 s after the surge |
+|---|---|
+| Before | 389; 356 |
+| The window, which a read may bypass after 2 s | 6 |
+| ... and duplicates are free after 2.5 s. The bypass released the whole backlog at once | 219 |
+| The window without a bypass. Equal shares starve the clients that happen to have the longest backlogs | 71 |
+| ... and a duplicate only after 0.7 s of silence; after 0.4 s | 66; 178 |
+| ... one more slot for every 8 waiting reads, disturbed by a build | 347; 421 |
+| One more slot for each 1.25 s that the oldest read has waited | 1 |
+| ... and a duplicate after 0.8 s of silence, outside the budget | 0; 3 |
+| ... and clients with short backlogs pause between reads (not kept) | 0; 0 |
+| The row before, but only for 3 s after the kernel has reported reordered packets or a long round trip | 306; 1; 9; 3; 4 |
+| ... for 10 s, and retransmitted requests count too | 0; 3 |
+| **... and a slot for each 0.6 s beyond 1.2 s** | 0; 0 |
+
+Without the kernel's evidence the window would also shrink for a slow disk, which more concurrency helps. The wrong guess was that lost responses leave gaps: this link drops them whole,
+and only the client's own retransmission shows that. Nothing on the nodes had to change.
+
+**Left.** Gateways have no such window, and neither have clients without epoll. A larger surge than the link can carry within the timeout still fails reads, in the client's queue.
+
+**Tests.** `SaturatedLinkTest`, and `bin/reproduce reads-fail-briefly-after-surge`.

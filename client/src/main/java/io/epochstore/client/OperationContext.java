@@ -114,6 +114,8 @@ final class OperationContext {
         return new TreeMap<>(Map.of(
                 "cached_reads",
                 cachedReadCount,
+                "deferred_connection_requests",
+                router.getDeferredConnectionRequestCount(),
                 "hedged_reads",
                 hedgedReadCount,
                 "read_failovers",

@@ -19,6 +19,8 @@ final class ConnectionPacer {
     private static final double CONNECTIONS_PER_OPERATION = 0.05;
     private static final int RELAY_SAMPLE_COUNT = 3;
 
+    long relayedRequestCount;
+
     private final Router router;
     private final EventLoop loop;
     private final RequestBudget budget;

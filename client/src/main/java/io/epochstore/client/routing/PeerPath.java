@@ -162,6 +162,7 @@ final class PeerPath {
         if (state == ConnectionState.ABSENT && pacer.tryAcquireConnection()) {
             sendPing(null, response -> observeResponse(null, response));
         }
+        pacer.relayedRequestCount++;
         relayPath.relayedCallCount++;
         transmitRequest(relayPath.endpoint, Lane.INTERACTIVE, request, timeoutNanos, response -> {
             relayPath.relayedCallCount--;

@@ -166,6 +166,11 @@ public final class Router {
         return linkWindow;
     }
 
+    /** Returns how many requests have gone through another node because the connection to their own was deferred. */
+    public long getDeferredConnectionRequestCount() {
+        return connectionPacer.relayedRequestCount;
+    }
+
     public List<Peer> listSeeds() {
         return seeds;
     }

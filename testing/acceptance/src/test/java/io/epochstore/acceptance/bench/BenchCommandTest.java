@@ -58,6 +58,22 @@ class BenchCommandTest {
     }
 
     @Test
+    void coldClientsRelayTheirFirstRequests(@TempDir Path directory) throws IOException {
+        Path file = Files.writeString(
+                directory.resolve("workload.json"), WORKLOAD.replace("\"warmup_s\"", "\"clients\": 50, \"warmup_s\""));
+        ProcessBuilder builder = Commands.createCli(
+                "bench", file, "--dir", directory, "--instances", 2, "--cold-start", 2, "--tls", "--json");
+        builder.command().add(1, "-Depochstore.client.connectionBurst=1");
+
+        CommandResult result = Commands.runProcess(builder);
+
+        JsonNode report = result.parseJson();
+        assertThat(report.path("correct").asBoolean()).as(result.stdout()).isTrue();
+        assertThat(report.at("/client_counters/deferred_connection_requests").asLong())
+                .isGreaterThan(100);
+    }
+
+    @Test
     void runsWorkloadAndLeavesNoProcess(@TempDir Path directory) throws IOException {
         Path file = Files.writeString(directory.resolve("workload.json"), WORKLOAD);
 
