@@ -79,6 +79,17 @@ class ColdClientTest {
     }
 
     @Test
+    void silenceOpensNoConnections() {
+        fetchMap();
+        transport.pausedEndpoints.addAll(endpoints);
+
+        pingAllNodes();
+        scheduler.runFor(Duration.ofSeconds(5));
+
+        assertThat(transport.openNanosByEndpoint).hasSizeLessThan(30);
+    }
+
+    @Test
     void connectsDirectlyToANodeThatTheRelayCannotReach() {
         fetchMap();
         transport.canRelay = false;

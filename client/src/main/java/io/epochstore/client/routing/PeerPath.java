@@ -41,9 +41,6 @@ final class PeerPath {
     /** Half of the time after which the transport closes an idle connection. */
     private static final long KNOWN_OPEN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    /** Replaces {@link #SILENCE_NANOS} while the connection is deferred, since the ping would open it. */
-    private static final long DEFERRED_SILENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
-
     /** The unanswered requests that {@link ConnectionPacer} has sent through this node. */
     int relayedCallCount;
 
@@ -150,24 +147,27 @@ final class PeerPath {
     /** Sends the request through a connected node if this one's connection is deferred, and opens that once the pacer permits. */
     private boolean trySendWithoutConnection(Request request, long timeoutNanos, Call call) {
         ConnectionState state = getConnectionState();
-        if (state == ConnectionState.OPEN || state == ConnectionState.FAILED || needsConnection) {
-            isConnectionDeferred = false;
-        } else if (state == ConnectionState.ABSENT) {
-            isConnectionDeferred = pacer.isActive();
-        }
-        PeerPath relayPath = isConnectionDeferred ? pacer.findRelay() : null;
+        boolean mayDefer = state == ConnectionState.ABSENT
+                ? pacer.isActive()
+                : isConnectionDeferred && state != ConnectionState.OPEN;
+        PeerPath relayPath = mayDefer && !needsConnection ? pacer.findRelay() : null;
+        isConnectionDeferred = relayPath != null;
         if (relayPath == null) {
             return false;
         }
-        if (state == ConnectionState.ABSENT && pacer.tryAcquireConnection()) {
-            sendPing(null, response -> observeResponse(null, response));
+        if ((state == ConnectionState.ABSENT || state == ConnectionState.FAILED) && pacer.tryAcquireConnection()) {
+            sendPing(null, response -> {
+                if (response instanceof Response.Pong) {
+                    observeResponse(null, response);
+                }
+            });
         }
         pacer.relayedRequestCount++;
         relayPath.relayedCallCount++;
         transmitRequest(relayPath.endpoint, Lane.INTERACTIVE, request, timeoutNanos, response -> {
             relayPath.relayedCallCount--;
             ErrorCode code = response instanceof Failure failure ? failure.code() : null;
-            needsConnection |= code == ErrorCode.UNREACHABLE;
+            needsConnection |= code == ErrorCode.UNREACHABLE && relayPath.getConnectionState() == ConnectionState.OPEN;
             if (code != ErrorCode.UNREACHABLE && code != ErrorCode.TIMEOUT) {
                 lastResponseNanos = loop.readNanos();
                 recordProgress();
@@ -188,15 +188,15 @@ final class PeerPath {
             return;
         }
         watchSilence();
+        if (isConnectionDeferred) {
+            return; // The requests take many paths already, and in an overload the pings would open every connection.
+        }
         long nowNanos = loop.readNanos();
         if (hasPinged) {
             if (nowNanos - pingNanos >= PROMPT_PONG_NANOS) {
                 searchRelay();
             }
-        } else if (nowNanos - progressNanos
-                        >= Math.max(
-                                isConnectionDeferred ? DEFERRED_SILENCE_NANOS : SILENCE_NANOS,
-                                monitor.getCongestionDelayNanos())
+        } else if (nowNanos - progressNanos >= Math.max(SILENCE_NANOS, monitor.getCongestionDelayNanos())
                 && monitor.tryAcquirePing()) {
             hasPinged = true;
             pingNanos = nowNanos;
@@ -267,6 +267,11 @@ final class PeerPath {
         searchIntervalNanos = Math.min(2 * searchIntervalNanos, MAX_SEARCH_INTERVAL_NANOS);
         long startAnswerCount = answerCount;
         for (Endpoint candidate : monitor.selectRelays(endpoint)) {
+            if (pacer.isActive()
+                    && transport.getConnectionState(candidate, Lane.INTERACTIVE) == ConnectionState.ABSENT
+                    && !pacer.tryAcquireConnection()) {
+                continue;
+            }
             sendPing(candidate, response -> {
                 // The relay may first have to open its connection, and the client its own.
                 boolean isPrompt = loop.readNanos() - startNanos < 2 * PROMPT_PONG_NANOS;
