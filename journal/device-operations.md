@@ -46,6 +46,10 @@ window of **35 ms**, from stalls of the host. So the disk alone can fail a run a
 
 The throttle cannot prevent that: it limits bytes, and backs off at a mean latency of 10 ms. What a commit waits for is the **depth** of the queue. So while a store has small writes, its bulk verification runs one task with
 4 reads in flight. With 12 such readers at full speed, 90,000 to 110,000 reads a second, the C program's p99 was 7.9 to 11.2 ms on the shared machine.
+That was not enough for a maintenance, whose reads have 256 KiB. One of those in flight for each of 12 nodes gave a p99 of 77, 87 and 33 ms, though a fixed 1.1 GB/s gave 11.
+So a task also starts only between two commits of its store, and at the latest when one ends. Slow commits then slow the reads at once, without a threshold. The p99 fell to **8.9, 9.0 and 13.7 ms**,
+and the reads from 2.2, 2.0 and 2.7 GB/s to 1.4, 2.2 and 1.9.
+
 A depth that adapts to the commit's duration was not built: 4 is what 0.3.0 had on any device, and an idle store still uses 32.
 
 ## Duplicates

@@ -77,14 +77,21 @@ final class BlobVerifier {
                 context, declarations, context.executors().read(), () -> MAX_CLIENT_TASKS, CLIENT_QUEUE_DEPTH);
     }
 
-    /** Returns a verifier that runs one task at a time while the store has small writes. See {@code journal/device-operations.md}. */
-    static BlobVerifier createForBulk(StoreContext context, LossDeclarations declarations) {
-        return new BlobVerifier(
-                context,
-                declarations,
-                context.executors().verify(),
-                () -> context.tasks().getUploadScheduler().hasSmallWrites() ? 1 : MAX_BULK_TASKS,
-                Verification.BULK_QUEUE_DEPTH);
+    /**
+     * Returns a verifier that yields to small writes: it then runs one task at a time, and starts it only between two commits. So it
+     * slows down as soon as commits do. See {@code journal/device-operations.md}.
+     */
+    static BlobVerifier createForBulk(StoreContext context, LossDeclarations declarations, CommitQueue commits) {
+        IntSupplier maxTaskCount = () -> {
+            if (!context.tasks().getUploadScheduler().hasSmallWrites()) {
+                return MAX_BULK_TASKS;
+            }
+            return commits.isBatchRunning() ? 0 : 1;
+        };
+        var verifier = new BlobVerifier(
+                context, declarations, context.executors().verify(), maxTaskCount, Verification.BULK_QUEUE_DEPTH);
+        commits.setBatchEndListener(verifier::startReads);
+        return verifier;
     }
 
     /** Sets the action that precedes the verification of a missing copy. It may find the content, and then runs its argument. */
@@ -163,7 +170,7 @@ final class BlobVerifier {
     }
 
     void startReads() {
-        while (runningCount < maxRunningCount.getAsInt() && !queue.isEmpty()) {
+        while (!queue.isEmpty() && runningCount < maxRunningCount.getAsInt()) {
             if (context.tasks().isClosing()) {
                 completeRequest(queue.removeFirst(), CopyState.PENDING);
             } else {

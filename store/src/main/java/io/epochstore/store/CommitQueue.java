@@ -37,6 +37,7 @@ final class CommitQueue {
     private @Nullable ActiveSegment activeSegment;
     private @Nullable Batch runningBatch;
     private @Nullable Runnable pacedTask;
+    private Runnable batchEndListener = () -> {};
     private long queuedBytes;
     private long nextSequence;
     private boolean isSealRequested;
@@ -55,6 +56,15 @@ final class CommitQueue {
 
     long getNextSequence() {
         return nextSequence;
+    }
+
+    boolean isBatchRunning() {
+        return runningBatch != null;
+    }
+
+    /** Sets what runs after each batch, before the next one starts. */
+    void setBatchEndListener(Runnable listener) {
+        batchEndListener = listener;
     }
 
     boolean isPending(Digest digest) {
@@ -291,6 +301,7 @@ final class CommitQueue {
         if (batchResult != WriteResult.OK || target.isFull() || isSealRequested) {
             sealActiveSegment();
         }
+        batchEndListener.run();
         // The disk works on the next batch while the callbacks send their responses.
         flushQueue();
         completions.forEach(this::runCallbacks);

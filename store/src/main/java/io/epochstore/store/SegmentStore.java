@@ -126,7 +126,7 @@ public final class SegmentStore implements BlobStore {
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new FileHandles(context);
         verifier = BlobVerifier.createForClients(context, declarations);
-        bulkVerifier = BlobVerifier.createForBulk(context, declarations);
+        bulkVerifier = BlobVerifier.createForBulk(context, declarations, commits);
         history = new VerificationHistory(context);
         scrubber = new Scrubber(
                 context,

@@ -124,6 +124,27 @@ final class DuplicateWriteTest {
     }
 
     @Test
+    void bulkVerificationStartsOnlyBetweenCommits() {
+        List<Runnable> commitTasks = new ArrayList<>();
+        List<Runnable> bulkTasks = new ArrayList<>();
+        TestBlob blob = fixture.storeBlob(100);
+        fixture.executorFactory = executor ->
+                new StoreExecutors(commitTasks::add, executor, bulkTasks::add, executor, executor, executor);
+        fixture.restart();
+        TestBlob.createRandom(fixture.random, 100).submitTo(fixture.store, _ -> {});
+        fixture.runForSeconds(1);
+        TestBlob.createRandom(fixture.random, 100).submitTo(fixture.store, _ -> {});
+
+        fixture.store.verifyBlobs(List.of(blob.digest()), (_, _) -> {});
+        assertThat(bulkTasks).isEmpty();
+
+        commitTasks.removeFirst().run();
+        fixture.runForSeconds(1);
+        assertThat(bulkTasks).hasSize(1);
+        assertThat(commitTasks).hasSize(1);
+    }
+
+    @Test
     void replacesCopyThatIsIntactOnlyInThePageCache() {
         TestBlob blob = fixture.storeBlob(100);
         LogPosition oldEnd = fixture.store.getLogEnd(blob.getPartition());
