@@ -34,12 +34,6 @@ final class TrainingLoad implements AutoCloseable {
             [{"weight": 0.99, "min_bytes": 0, "max_bytes": 8192}, {"weight": 0.01, "min_bytes": 8192, "max_bytes": 65536}]""";
     private static final String LARGE_SIZES = """
             [{"weight": 0.94, "min_bytes": 65537, "max_bytes": 200000}, {"weight": 0.06, "min_bytes": 200000, "max_bytes": 2500000}]""";
-    private static final String WORKLOAD = """
-            {"cluster": {"nodes": 4}, "preload_blobs": %d, "sizes": %s,
-             "phases": [{"duration_s": 1, "ops_per_s": 1, "mix": {"put": %.2f, "get": %.2f, "find_missing": 0.02},
-                         "find_missing_batch": 10, "duplicate_put_fraction": 0.2, "absent_fraction": 0.05,
-                         "read_after_write_fraction": 0.05, "recent_fraction": 0.25, "hot_blobs": 2,
-                         "hot_fraction": 0.05, "zipf_exponent": 0.8}]}""";
 
     /** With {@link ServerTraining}'s rounds they write about 150 MB, of which the cluster keeps up to four copies. */
     static final List<Shape> SHAPES = List.of(
@@ -70,15 +64,7 @@ final class TrainingLoad implements AutoCloseable {
     TrainingLoad(ClusterAccess access, Shape shape, double scale) {
         operationCount = (int) Math.ceil(scale * shape.operationCount());
         maxRunningCount = Math.max(4, operationCount / CONCURRENCY_DIVISOR);
-        double putFraction = shape.hasLargeBlobs() ? 0.25 : 0.13;
-        Workload workload = WorkloadParser.parseJson(String.format(
-                        Locale.ROOT,
-                        WORKLOAD,
-                        Math.max(5, operationCount / 20),
-                        shape.hasLargeBlobs() ? LARGE_SIZES : SMALL_SIZES,
-                        putFraction,
-                        0.98 - putFraction)
-                .getBytes(StandardCharsets.UTF_8));
+        Workload workload = createWorkload(shape.hasLargeBlobs(), Math.max(5, operationCount / 20));
         phase = workload.phases().getFirst();
         generator = new Generator(access, shape.protocol(), Share.WHOLE, 1, shape.clientCount());
         loop = generator.getInstances().getFirst().loop();
@@ -101,6 +87,23 @@ final class TrainingLoad implements AutoCloseable {
     @Override
     public void close() {
         generator.close();
+    }
+
+    private static Workload createWorkload(boolean hasLargeBlobs, int preloadCount) {
+        double putFraction = hasLargeBlobs ? 0.25 : 0.13;
+        String json = String.format(
+                Locale.ROOT,
+                """
+            {"cluster": {"nodes": 4}, "preload_blobs": %d, "sizes": %s,
+             "phases": [{"duration_s": 1, "ops_per_s": 1, "mix": {"put": %.2f, "get": %.2f, "find_missing": 0.02},
+                         "find_missing_batch": 10, "duplicate_put_fraction": 0.2, "absent_fraction": 0.05,
+                         "read_after_write_fraction": 0.05, "recent_fraction": 0.25, "hot_blobs": 2,
+                         "hot_fraction": 0.05, "zipf_exponent": 0.8}]}""",
+                preloadCount,
+                hasLargeBlobs ? LARGE_SIZES : SMALL_SIZES,
+                putFraction,
+                0.98 - putFraction);
+        return WorkloadParser.parseJson(json.getBytes(StandardCharsets.UTF_8));
     }
 
     private void runTick(long startNanos, CompletableFuture<Boolean> completion) {
