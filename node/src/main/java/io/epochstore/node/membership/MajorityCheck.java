@@ -234,6 +234,11 @@ public final class MajorityCheck {
 
     private final class Listener implements ProbeListener {
         @Override
+        public int getUnprobedWriteCount() {
+            return unprobedWriteCount;
+        }
+
+        @Override
         public long startProbe() {
             if (unprobedWriteCount > 0) {
                 pacer.recordBatch(unprobedWriteCount);
