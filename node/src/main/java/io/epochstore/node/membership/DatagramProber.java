@@ -40,10 +40,6 @@ final class DatagramProber implements ProbeRelay.Link {
     /** Bounds the effect of a stalled disk on the checks that wait for no disk. */
     private static final long MAX_DISK_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
 
-    /** After a probe that has served several writes, a read waits this long for each of them, up to the limit. */
-    private static final long READ_SPACING_NANOS_PER_WRITE = TimeUnit.MICROSECONDS.toNanos(250);
-
-    private static final long MAX_BUSY_READ_SPACING_NANOS = TimeUnit.MICROSECONDS.toNanos(2500);
     private static final int DISK_WAIT_SAMPLE_COUNT = 16;
     private static final int NO_RELAY = -1;
 
@@ -157,13 +153,12 @@ final class DatagramProber implements ProbeRelay.Link {
         if (sentSequence >= requiredSequence || !canProbe()) {
             return;
         }
-        int writeCount = listener.getUnprobedWriteCount();
         sentSequence = listener.startProbe();
         RandomGenerator random = context.loop().getSecureRandom();
         var probe = new Probe(context.view().getNodeId(), new UUID(random.nextLong(), random.nextLong()));
         int relayId = selectRelayId();
         probes.addRequest(probe.nonce(), new SentProbe(probe, sentSequence, relayId));
-        deferProbes(writeCount);
+        deferProbes();
         sendToNode(relayId, probe);
     }
 
@@ -172,7 +167,7 @@ final class DatagramProber implements ProbeRelay.Link {
      * before the fsync, which takes about two thirds of a write's mean wait for the disk. A read waits for nothing else, and so may be one probe
      * ahead of the budget.
      */
-    private void deferProbes(int writeCount) {
+    private void deferProbes() {
         long nowNanos = context.loop().readNanos();
         long minNanos = failureCount < MAX_FAILURE_COUNT ? SPACING_NANOS : FAILED_SPACING_NANOS;
         long roundTripNanos = probes.getMeanRoundTripNanos();
@@ -181,8 +176,7 @@ final class DatagramProber implements ProbeRelay.Link {
         budgetEndNanos = nowNanos + budgetNanos;
         long freeNanos = Math.max(roundTripNanos / 2, meanDiskWaitNanos * 2 / 3 - roundTripNanos);
         writeTask.deferNextRun(Math.max(minNanos, Math.max(budgetNanos, freeNanos)));
-        long busyNanos = Math.min(writeCount * READ_SPACING_NANOS_PER_WRITE, MAX_BUSY_READ_SPACING_NANOS);
-        readTask.deferNextRun(Math.max(Math.max(minNanos, busyNanos), Math.max(debtNanos, roundTripNanos / 4)));
+        readTask.deferNextRun(Math.max(minNanos, Math.max(debtNanos, roundTripNanos / 4)));
     }
 
     private int selectRelayId() {

@@ -234,11 +234,6 @@ public final class MajorityCheck {
 
     private final class Listener implements ProbeListener {
         @Override
-        public int getUnprobedWriteCount() {
-            return unprobedWriteCount;
-        }
-
-        @Override
         public long startProbe() {
             if (unprobedWriteCount > 0) {
                 pacer.recordBatch(unprobedWriteCount);

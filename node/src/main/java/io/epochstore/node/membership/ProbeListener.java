@@ -2,9 +2,6 @@ package io.epochstore.node.membership;
 
 /** What the two kinds of prober report to the {@link MajorityCheck}. */
 interface ProbeListener {
-    /** Returns the writes and checks that have arrived since the last probe. */
-    int getUnprobedWriteCount();
-
     /** Returns the sequence of a probe that is about to be created. It is above that of every earlier probe. */
     long startProbe();
 
