@@ -129,3 +129,16 @@ Latencies include the client's round trip, and no disk; p50; p90 in ms, one seed
 
 So a write gains only if the members were saturated, and otherwise loses up to 1 ms, which a disk of 7 ms hides. Saturation fits the fleet's constant wait and packet rate, but is not proved. The setting can be changed
 during a run to tell. What stands in the way: a probe must follow the write, so the wait is a round trip and half the spacing, and the members' rate is inversely proportional to that spacing.
+
+### On one machine
+
+Real processes: 4 nodes and 3 members on 3 CPUs of a busy machine, without TLS or an ahead-of-time cache, with the mix of `churn.json` at 40,000 ops/s on tmpfs. The datagrams are those of a whole run of about 45 s, in thousands.
+
+| Build | Datagrams | Server CPU (µs/op) | GET p99 (ms) |
+|---|---|---|---|
+| Before | 185; 212 | 69; 66 | 19; 16 |
+| With the changes above | 218; 210; 178; 231 | 67; 66; 66; 62 | 9; 12; 20; 19 |
+| Also with a miss waiting 0.25 ms for each write of the last probe, up to 2.5 ms | 169; 187; 173; 169 | 61; 60; 63; 63 | 24; 21; 24; 18 |
+
+**A small cluster gains nothing measurable from the changes above**: its probes are started by misses, and tmpfs leaves no disk wait to use. Pacing the misses saves about 5% of the CPU time, but they decide the GET p99, and these runs are too noisy to clear it.
+It is in the commit "Pace a busy node's probes for misses", which is reverted. It deserves a run of `churn.json` on an idle machine.

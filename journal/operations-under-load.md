@@ -32,7 +32,10 @@ The simulated cluster of [partition-epochs](partition-epochs.md), with its eight
 | Retire of a dead node | Refused 24 times, and accepted after 30 s | Accepted at the first attempt, after 3.6 s (before the wait for reports) |
 | Drain of 3 | Accepted after 0.5 s, so the refusals were not reproduced | 0.2 s |
 
-Completion still needs one moment in which all of an operation's partitions permit the stop, since that is what "safe to stop" says. Above it took 3 to 9 s more.
+With 240 simulated nodes, 24 of them pausing, and 4,096 partitions, each request was accepted at its first attempt: a drain of 10 after 2.3 s, a maintenance of 12 after 4.4 s, and the retire of a dead node after 3.0 s.
+They were done after 11 to 14 s. That is one seed, with almost no data.
+
+Completion still needs one moment in which all of an operation's partitions permit the stop, since that is what "safe to stop" says. Above it took 3 to 10 s more.
 
 ## Waves
 

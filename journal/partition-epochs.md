@@ -73,6 +73,9 @@ run for 0.3 to 2.5 s in between. One seed for each row; latencies are p50; p90; 
 Alone, partition epochs raise the number of epochs, since `ReportBatcher` no longer pauses for slow retries. The PUT's p99 is that of the writes whose set has two paused members, about 1% of them, so it is unstable in
 the first three rows. A check's tail is the same wait, for any of its 20 digests.
 
+Real processes, with partition epochs alone: 6 nodes and 3 members on 3 CPUs of a busy machine, the mix of `churn.json` at 8,000 ops/s, and one drain. In two alternating pairs, 22,000 PUTs took 4,519 and 2,056
+retries before, and 397 and 426 after. Epochs rose from 12 and 19 to 30 and 28. The latencies (PUT p99 of 541 and 157 ms, then 432 and 338) are those of cold, saturated JVMs, and show nothing.
+
 ## Existence checks
 
 Besides the restart at each epoch, a check had these waits and wastes. `ExistenceCheckTest` and `NamespaceTest` show each; they were not timed separately.

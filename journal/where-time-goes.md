@@ -52,6 +52,8 @@ The machines were busy, and much of their work was wasted. Above all they waited
 5. **Packets, not bytes, fill the CPUs.** A storage machine sent 37,000 TCP segments a second, with the tunnel's, for 1,500 successful operations. Kernel time was twice the user time.
 6. **A check fails if any of its replicas is slow.**
 
+Since that run, [partition-epochs](partition-epochs.md) addresses 1 and 6, [operations-under-load](operations-under-load.md) 2 and 3, and [majority-check](majority-check.md) 4. None of them has run on separate machines yet.
+
 Twice, a member logged "a storage node holds epoch=474, but the best log present ends at epoch=473; ... or recover the ledger" while nothing was lost. That advice was [wrong for a passing difference](bugs/passing-epoch-difference-advises-recovery.md).
 
 ## One machine

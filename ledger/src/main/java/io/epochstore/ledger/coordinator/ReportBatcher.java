@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 
 /**
- * Commits sync reports (P7) at most twice a second, since every epoch costs each writing client a retry. While the retries are
+ * Commits sync reports (P7) at most twice a second, since every process has to fetch each epoch. Below version 4 each also costs a writing client a retry. While the retries are
  * slow it commits less often, or each would find its epoch stale again. See {@code journal/restart-overload.md}.
  */
 final class ReportBatcher {
