@@ -14,6 +14,7 @@ import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http2.Http2ConnectionHandler;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Collections;
@@ -113,12 +114,15 @@ final class CallDispatcher extends HandlerRegistry {
             return new ServerCall.Listener<>() {};
         }
         var memory = new CallMemory(config.budget());
-        var call = new GrpcCall<>(config.loop(), serverCall, grant, memory, meter, statusListener);
+        ChannelPipeline pipeline = Objects.requireNonNull(channel).pipeline();
+        ConnectionMemory connectionMemory = pipeline.get(ConnectionMemory.class);
+        var output =
+                new StreamOutput(pipeline.context(Http2ConnectionHandler.class), connectionMemory.getCurrentStreamId());
+        var call = new GrpcCall<>(config.loop(), serverCall, output, grant, memory, meter, statusListener);
         var queuedCall = new QueuedCall(call, Context.current().getDeadline());
         openCalls.put(call, addresses);
-        ChannelPipeline pipeline = Objects.requireNonNull(channel).pipeline();
         Runnable removeListener = pipeline.get(FrameSplitter.class).addCurrentListener(call::recordInput);
-        Runnable returnStream = pipeline.get(ConnectionMemory.class).transferCurrentStream(memory);
+        Runnable returnStream = connectionMemory.transferCurrentStream(memory);
         scheduleSweep();
         ServerCall.Listener<byte[]> listener =
                 call.createListener(parser, route.listenerFactory().apply(call), () -> {

@@ -52,6 +52,11 @@ final class ConnectionMemory extends ChannelInboundHandlerAdapter {
         this.transportMemory = transportMemory;
     }
 
+    /** Returns the ID of the stream that the present frame opens. */
+    int getCurrentStreamId() {
+        return currentStreamId;
+    }
+
     /** Charges {@code callMemory} for the stream that the present frame opens, until the returned action runs. */
     Runnable transferCurrentStream(CallMemory callMemory) {
         int streamId = currentStreamId;

@@ -1,5 +1,6 @@
 package io.epochstore.grpc;
 
+import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.net.security.Grant;
@@ -22,6 +23,7 @@ public final class GrpcCall<R> {
 
     private final EventLoop loop;
     private final ServerCall<?, R> call;
+    private final StreamOutput output;
     private final Grant grant;
     private final CallMemory memory;
     private final CallMeter meter;
@@ -29,6 +31,7 @@ public final class GrpcCall<R> {
     private Runnable endListener = () -> {};
     private @Nullable Runnable writableCallback;
     private MemoryAccount.@Nullable Waiter memoryWaiter;
+    private boolean isWritingContent;
     private boolean isAwaitingInput;
     private boolean isInputEnded;
     private boolean hasSentHeaders;
@@ -39,12 +42,14 @@ public final class GrpcCall<R> {
     GrpcCall(
             EventLoop loop,
             ServerCall<?, R> call,
+            StreamOutput output,
             Grant grant,
             CallMemory memory,
             CallMeter meter,
             Consumer<Status.Code> statusListener) {
         this.loop = loop;
         this.call = call;
+        this.output = output;
         this.grant = grant;
         this.memory = memory;
         this.meter = meter;
@@ -126,14 +131,30 @@ public final class GrpcCall<R> {
 
     /** Sends one response. It is copied before this returns. */
     public void sendMessage(R message) {
+        if (!isEnded) {
+            sendHeaders();
+            call.sendMessage(message);
+        }
+    }
+
+    /**
+     * Sends {@code content} without a copy, in responses whose only field is {@code fieldNumber}. A streaming call uses either this
+     * or {@link #sendMessage}, since the two are not ordered.
+     *
+     * @param content borrowed, and not empty. Its buffers stay in use, and the caller must account for them, until {@code onWritten} runs
+     * @param onWritten runs guarded, once the socket has taken the content
+     */
+    public void sendContent(int fieldNumber, Payload content, Runnable onWritten) {
         if (isEnded) {
             return;
         }
-        if (!hasSentHeaders) {
-            hasSentHeaders = true;
-            call.sendHeaders(new Metadata());
-        }
-        call.sendMessage(message);
+        sendHeaders();
+        lastProgressNanos = loop.readNanos();
+        isWritingContent = true;
+        output.writeContent(fieldNumber, content.toRetainedBuffer(), () -> {
+            isWritingContent = false;
+            runGuarded(onWritten);
+        });
     }
 
     /** Runs {@code callback}, guarded and possibly before this returns, once the responses have nearly all been written. */
@@ -223,7 +244,7 @@ public final class GrpcCall<R> {
      */
     boolean checkTimeout(Duration timeout) {
         long elapsedNanos = loop.readNanos() - lastProgressNanos;
-        if (isEnded || writableCallback != null) {
+        if (isEnded || writableCallback != null || isWritingContent) {
             return elapsedNanos >= timeout.toNanos();
         }
         if (memoryWaiter != null) {
@@ -254,6 +275,13 @@ public final class GrpcCall<R> {
         if (!memory.addFrame(byteCount, memoryBytes)) {
             // This runs inside the transport's parser.
             loop.execute(() -> sendStatus(CallAdmission.OUT_OF_MEMORY));
+        }
+    }
+
+    private void sendHeaders() {
+        if (!hasSentHeaders) {
+            hasSentHeaders = true;
+            call.sendHeaders(new Metadata());
         }
     }
 

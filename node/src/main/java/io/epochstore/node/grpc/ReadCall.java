@@ -1,9 +1,9 @@
 package io.epochstore.node.grpc;
 
 import com.github.luben.zstd.Zstd;
-import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.epochstore.client.GetResult;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.grpc.GrpcCall;
@@ -14,11 +14,10 @@ import io.epochstore.reapi.proto.ReadRequest;
 import io.epochstore.reapi.proto.ReadResponse;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.util.Arrays;
 
 /** One {@code ByteStream.Read} call. Its content is valid only if the call ends with OK. */
 final class ReadCall implements Download.Listener {
-    /** Large enough for a low cost per message, and small enough that both sides copy it within their CPU caches. */
+    /** Large enough for a low cost per message, and small enough that both sides compress it within their CPU caches. */
     private static final int MAX_DATA_BYTES = 128 << 10;
 
     private static final int COMPRESSION_LEVEL = 1;
@@ -61,8 +60,14 @@ final class ReadCall implements Download.Listener {
     @Override
     public void writeChunk(Payload content, Runnable onWritten) {
         call.runGuarded(() -> {
+            // The status of a small blob need not wait for its content, so both leave in one packet.
+            if (!name.isCompressed() && name.blob().size() > Limits.MAX_INLINE_BYTES) {
+                call.getMeter().recordContent(name.blob().digest(), content.getLength());
+                call.sendContent(ReadResponse.DATA_FIELD_NUMBER, content, onWritten);
+                return;
+            }
             for (int offset = 0; offset < content.getLength(); offset += MAX_DATA_BYTES) {
-                sendData(content.slice(offset, Math.min(MAX_DATA_BYTES, content.getLength() - offset)));
+                sendCopy(content.slice(offset, Math.min(MAX_DATA_BYTES, content.getLength() - offset)));
             }
             call.awaitWritable(onWritten);
         });
@@ -74,14 +79,12 @@ final class ReadCall implements Download.Listener {
     }
 
     /** Each message is a zstd frame of its own, so a slow client holds no compressor. */
-    private void sendData(Payload content) {
-        ByteString data = name.isCompressed()
-                ? UnsafeByteOperations.unsafeWrap(Zstd.compress(content.toArray(), COMPRESSION_LEVEL))
-                : ByteString.copyFrom(Arrays.stream(content.toByteBuffers())
-                        .map(UnsafeByteOperations::unsafeWrap)
-                        .toList());
-        call.getMeter().recordContent(name.blob().digest(), data.size());
-        call.sendMessage(ReadResponse.newBuilder().setData(data).build());
+    private void sendCopy(Payload content) {
+        byte[] data = name.isCompressed() ? Zstd.compress(content.toArray(), COMPRESSION_LEVEL) : content.toArray();
+        call.getMeter().recordContent(name.blob().digest(), data.length);
+        call.sendMessage(ReadResponse.newBuilder()
+                .setData(UnsafeByteOperations.unsafeWrap(data))
+                .build());
     }
 
     private static ByteRange parseRange(ReadRequest request, ResourceName name) {
