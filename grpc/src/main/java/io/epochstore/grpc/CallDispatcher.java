@@ -1,21 +1,13 @@
 package io.epochstore.grpc;
 
-import io.epochstore.core.message.ClientIdentity;
-import io.epochstore.net.RemoteAddresses;
 import io.epochstore.net.security.Grant;
-import io.grpc.Attributes;
 import io.grpc.Context;
 import io.grpc.Deadline;
-import io.grpc.Grpc;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http2.Http2ConnectionHandler;
-import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
@@ -28,13 +20,17 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Starts the calls of one loop, and enforces their timeouts. Confined to the loop, once it is created. */
-@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
 final class CallDispatcher extends HandlerRegistry {
-    /** Identifies a connection, since grpc-java does not expose a call's channel. */
-    private record AddressPair(
-            @Nullable SocketAddress localAddress, @Nullable SocketAddress remoteAddress) {}
+    /** Not a record, since the queue's maps would hash its fields. */
+    private static final class QueuedCall implements CallQueue.Call {
+        private final GrpcCall<?> call;
+        private final @Nullable Deadline deadline;
 
-    private record QueuedCall(GrpcCall<?> call, @Nullable Deadline deadline) implements CallQueue.Call {
+        QueuedCall(GrpcCall<?> call, @Nullable Deadline deadline) {
+            this.call = call;
+            this.deadline = deadline;
+        }
+
         @Override
         public long getRemainingNanos() {
             return deadline == null ? Long.MAX_VALUE : deadline.timeRemaining(TimeUnit.NANOSECONDS);
@@ -59,8 +55,8 @@ final class CallDispatcher extends HandlerRegistry {
     private final CallAdmission admission;
     private final CallQueue queue;
     private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
-    private final Map<AddressPair, Channel> connections = new HashMap<>();
-    private final Map<GrpcCall<?>, AddressPair> openCalls = new HashMap<>();
+    private final Map<GrpcCall<?>, GrpcConnection> openCalls = new HashMap<>();
+    private @Nullable GrpcConnection currentConnection;
     private boolean isSweepScheduled;
 
     CallDispatcher(GrpcServer.Config config, List<GrpcRoute<?, ?>> routes) {
@@ -76,10 +72,9 @@ final class CallDispatcher extends HandlerRegistry {
         return methodsByName.get(methodName);
     }
 
-    void addConnection(Channel channel) {
-        var addresses = new AddressPair(channel.localAddress(), channel.remoteAddress());
-        connections.put(addresses, channel);
-        channel.closeFuture().addListener(_ -> connections.remove(addresses, channel));
+    /** Names the connection of the next call. grpc-java does not expose it, but starts a call while it reads the headers. */
+    void setCurrentConnection(GrpcConnection connection) {
+        currentConnection = connection;
     }
 
     private <Q, R> ServerMethodDefinition<byte[], R> defineMethod(GrpcRoute<Q, R> route) {
@@ -94,44 +89,36 @@ final class CallDispatcher extends HandlerRegistry {
     private <Q, R> ServerCall.Listener<byte[]> startCall(
             GrpcRoute<Q, R> route, RequestParser<Q> parser, ServerCall<byte[], R> serverCall, Metadata headers) {
         String methodName = String.valueOf(route.method().getBareMethodName());
-        Attributes attributes = serverCall.getAttributes();
-        SocketAddress remoteAddress = attributes.get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
-        String userAgent = Objects.requireNonNullElse(headers.get(USER_AGENT), "");
+        GrpcConnection connection = Objects.requireNonNull(currentConnection);
+        currentConnection = null;
         var meter = new CallMeter(
                 config.trafficListener(),
-                new ClientIdentity("grpc", RemoteAddresses.formatHost(remoteAddress), userAgent));
+                connection.identifyClient(Objects.requireNonNullElse(headers.get(USER_AGENT), "")));
         Consumer<Status.Code> statusListener = code -> {
             meter.recordEnd();
             config.statusListener().accept(methodName, code.name());
         };
-        var addresses = new AddressPair(attributes.get(Grpc.TRANSPORT_ATTR_LOCAL_ADDR), remoteAddress);
-        Channel channel = connections.get(addresses);
         Grant grant = admission.getGrant(headers);
-        Status refusal = channel == null ? Status.CANCELLED : admission.findRefusal(headers, grant, route.role());
+        Status refusal = connection.isOpen() ? admission.findRefusal(headers, grant, route.role()) : Status.CANCELLED;
         if (refusal != null) {
             statusListener.accept(refusal.getCode());
             serverCall.close(refusal, new Metadata());
             return new ServerCall.Listener<>() {};
         }
         var memory = new CallMemory(config.budget());
-        ChannelPipeline pipeline = Objects.requireNonNull(channel).pipeline();
-        ConnectionMemory connectionMemory = pipeline.get(ConnectionMemory.class);
-        var output =
-                new StreamOutput(pipeline.context(Http2ConnectionHandler.class), connectionMemory.getCurrentStreamId());
-        var call = new GrpcCall<>(config.loop(), serverCall, output, grant, memory, meter, statusListener);
+        var call = new GrpcCall<>(
+                config.loop(), serverCall, connection.createOutput(), grant, memory, meter, statusListener);
         var queuedCall = new QueuedCall(call, Context.current().getDeadline());
-        openCalls.put(call, addresses);
-        Runnable removeListener = pipeline.get(FrameSplitter.class).addCurrentListener(call::recordInput);
-        Runnable returnStream = connectionMemory.transferCurrentStream(memory);
+        openCalls.put(call, connection);
+        Runnable detachCall = connection.attachCall(call, memory);
         scheduleSweep();
         ServerCall.Listener<byte[]> listener =
                 call.createListener(parser, route.listenerFactory().apply(call), () -> {
-                    removeListener.run();
-                    returnStream.run();
+                    detachCall.run();
                     openCalls.remove(call);
                     queue.removeCall(queuedCall);
                 });
-        queue.addCall(addresses, queuedCall);
+        queue.addCall(connection, queuedCall);
         return listener;
     }
 
@@ -149,13 +136,11 @@ final class CallDispatcher extends HandlerRegistry {
         scheduleSweep();
         Duration shortTimeout = Collections.min(List.of(config.timeout(), GrpcLimits.SHORT_TIMEOUT));
         boolean isOvercommitted = config.budget().isOvercommitted();
-        Map.copyOf(openCalls).forEach((call, addresses) -> {
-            Channel channel = connections.get(addresses);
+        Map.copyOf(openCalls).forEach((call, connection) -> {
             boolean blocksOthers =
                     isOvercommitted || (config.budget().hasBulkWaiters() && call.holdsBulkMemoryForInput());
-            if (call.checkTimeout(blocksOthers ? shortTimeout : config.timeout()) && channel != null) {
-                // Past the HTTP/2 handler, which would wait for the calls to end.
-                channel.pipeline().firstContext().close();
+            if (call.checkTimeout(blocksOthers ? shortTimeout : config.timeout())) {
+                connection.close();
             }
         });
     }

@@ -41,15 +41,18 @@ final class ConnectionMemory extends ChannelInboundHandlerAdapter {
     private final Channel channel;
     private final FrameSplitter splitter;
     private final TransportMemory transportMemory;
+    private final Runnable onStreamOpening;
     private final Map<Integer, StreamCharge> chargesByStreamId = new HashMap<>();
     private int streamBytes;
     private int currentStreamId;
     private boolean isObservingStreams;
 
-    ConnectionMemory(Channel channel, FrameSplitter splitter, TransportMemory transportMemory) {
+    ConnectionMemory(
+            Channel channel, FrameSplitter splitter, TransportMemory transportMemory, Runnable onStreamOpening) {
         this.channel = channel;
         this.splitter = splitter;
         this.transportMemory = transportMemory;
+        this.onStreamOpening = onStreamOpening;
     }
 
     /** Returns the ID of the stream that the present frame opens. */
@@ -159,6 +162,7 @@ final class ConnectionMemory extends ChannelInboundHandlerAdapter {
                 chargesByStreamId.put(streamId, charge);
                 streamBytes += charge.getByteCount();
                 currentStreamId = streamId;
+                onStreamOpening.run();
                 super.onHeadersRead(
                         context, streamId, headers, streamDependency, weight, isExclusive, padding, isEndOfStream);
             }

@@ -9,8 +9,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.handler.flush.FlushConsolidationHandler;
-import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -25,9 +23,6 @@ final class GrpcTransport {
 
     /** Half of the shortest keepalive interval that grpc-java and grpc-go let a client set. */
     private static final int MIN_KEEPALIVE_SECONDS = 5;
-
-    /** What is encrypted and sent at a time. It stays in the CPU's cache between the two. */
-    private static final int OUTPUT_BATCH_BYTES = 256 << 10;
 
     static {
         LIBRARY_LOG.setLevel(Level.SEVERE);
@@ -52,7 +47,8 @@ final class GrpcTransport {
                 .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
                 .withChildOption(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
-                        new WriteBufferWaterMark(OUTPUT_BATCH_BYTES / 2, OUTPUT_BATCH_BYTES))
+                        new WriteBufferWaterMark(
+                                GrpcConnection.OUTPUT_BATCH_BYTES / 2, GrpcConnection.OUTPUT_BATCH_BYTES))
                 .fallbackHandlerRegistry(dispatcher)
                 // The budget counts a message by its size on the wire, so it must not expand.
                 .decompressorRegistry(DecompressorRegistry.emptyInstance().with(Codec.Identity.NONE, false))
@@ -74,20 +70,7 @@ final class GrpcTransport {
 
     /** See {@link HandoffServerChannel#acceptConnection}. */
     void acceptConnection(Channel channel, Runnable onAccepted) {
-        dispatcher.addConnection(channel);
-        SslHandler sslHandler = channel.pipeline().get(SslHandler.class);
-        if (sslHandler != null) {
-            // One buffer for a batch of frames instead of one for each record. The addition is for the frames' headers.
-            sslHandler.setWrapDataSize(OUTPUT_BATCH_BYTES + (16 << 10));
-        }
-        var splitter = new FrameSplitter();
-        channel.pipeline()
-                .addLast(
-                        new ConnectionMemory(channel, splitter, transportMemory),
-                        splitter,
-                        new BlockedOutputGuard(budget),
-                        new FlushConsolidationHandler(
-                                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
+        var _ = new GrpcConnection(channel, budget, transportMemory, dispatcher::setCurrentConnection);
         listener.acceptConnection(channel, onAccepted);
     }
 

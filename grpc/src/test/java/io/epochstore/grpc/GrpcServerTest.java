@@ -3,6 +3,7 @@ package io.epochstore.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.MemoryBudget;
 import io.epochstore.core.admission.Priority;
@@ -37,16 +38,19 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Timeouts and memory limits, with grpc-java's client on a real socket. */
 class GrpcServerTest {
@@ -60,12 +64,15 @@ class GrpcServerTest {
     private static final int BUDGET_BYTES = 16 << 20;
     private static final int RESPONSE_BYTES = 3 << 20;
     private static final int WINDOW_BYTES = 1 << 20;
+    private static final int CONTENT_BYTES = 8 << 20;
     private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
 
     private final List<Throwable> uncaughtExceptions = new CopyOnWriteArrayList<>();
     private final NettyEventLoop loop = new NettyEventLoop("server", uncaughtExceptions::add);
     private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES);
     private final AtomicInteger routeLoadCount = new AtomicInteger();
+    private final ByteBuf content = createContent();
+    private final AtomicInteger writtenContentCount = new AtomicInteger();
     private GrpcServer server;
     private InetSocketAddress address;
     private ManagedChannel channel;
@@ -73,7 +80,8 @@ class GrpcServerTest {
     @AfterEach
     void stopServer() {
         channel.shutdownNow();
-        waitUntil(() -> budget.getUsedBytes() == 0 && server.getConnectionCount() == 0);
+        waitUntil(() -> budget.getUsedBytes() == 0 && server.getConnectionCount() == 0 && content.refCnt() == 1);
+        content.release();
         loop.close();
         assertThat(uncaughtExceptions).isEmpty();
     }
@@ -111,6 +119,52 @@ class GrpcServerTest {
         waitUntil(() -> budget.getUsedBytes() == 0 && server.getConnectionCount() == 0);
         call.request(1);
         assertThat(status.join().isOk()).isFalse();
+    }
+
+    /** The lengths are at the limits of the length's encoding, and of one message. */
+    @ParameterizedTest
+    @ValueSource(
+            ints = {
+                1,
+                127,
+                128,
+                16_384,
+                StreamOutput.MAX_CONTENT_BYTES,
+                StreamOutput.MAX_CONTENT_BYTES + 1,
+                CONTENT_BYTES
+            })
+    void sendsContentAsMessages(int byteCount) {
+        startServer(LONG_TIMEOUT);
+        List<ByteString> parts = new ArrayList<>();
+
+        ClientCall<ReadRequest, ReadResponse> call = channel.newCall(CacheMethods.READ, CallOptions.DEFAULT);
+        CompletableFuture<Status> status = startCall(call, response -> parts.add(response.getData()));
+        call.sendMessage(ReadRequest.newBuilder().setReadLimit(byteCount).build());
+        call.halfClose();
+        call.request(Integer.MAX_VALUE);
+
+        assertThat(status.join()).matches(Status::isOk);
+        assertThat(ByteString.copyFrom(parts).toByteArray()).isEqualTo(ByteBufUtil.getBytes(content, 0, byteCount));
+        assertThat(parts).hasSize(Math.ceilDiv(byteCount, StreamOutput.MAX_CONTENT_BYTES));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void releasesUnreadContentAtTimeoutOrCancellation(boolean isCancelled) {
+        startServer(isCancelled ? LONG_TIMEOUT : Duration.ofSeconds(3));
+        ClientCall<ReadRequest, ReadResponse> call = channel.newCall(CacheMethods.READ, CallOptions.DEFAULT);
+        var _ = startCall(call);
+        call.sendMessage(ReadRequest.newBuilder().setReadLimit(CONTENT_BYTES).build());
+        call.halfClose();
+        waitUntil(() -> content.refCnt() > 1);
+
+        if (isCancelled) {
+            call.cancel("cancelled by the test", null);
+        }
+
+        waitUntil(() -> content.refCnt() == 1 && budget.getUsedBytes() == 0);
+        assertThat(writtenContentCount).hasValue(0);
+        waitUntil(() -> server.getConnectionCount() == (isCancelled ? 1 : 0));
     }
 
     @Test
@@ -263,8 +317,7 @@ class GrpcServerTest {
                 new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {}), () -> {
                     routeLoadCount.incrementAndGet();
                     return List.of(
-                            GrpcRoute.createForSingleRequest(
-                                    CacheMethods.READ, Role.READ, (_, call) -> sendLargeResponse(call)),
+                            GrpcRoute.createForSingleRequest(CacheMethods.READ, Role.READ, this::answerRead),
                             new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, GrpcServerTest::createUploadListener));
                 });
         Channel listener = ServerSockets.bindChannel(
@@ -296,6 +349,25 @@ class GrpcServerTest {
         };
     }
 
+    private static ByteBuf createContent() {
+        byte[] bytes = new byte[CONTENT_BYTES];
+        new SplittableRandom(1).nextBytes(bytes);
+        return Unpooled.directBuffer(CONTENT_BYTES).writeBytes(bytes);
+    }
+
+    /** Sends {@code read_limit} bytes of {@link #content}, or without a limit, one large message. */
+    private void answerRead(ReadRequest request, GrpcCall<ReadResponse> call) {
+        if (request.getReadLimit() == 0) {
+            sendLargeResponse(call);
+            return;
+        }
+        var payload = new Payload(List.of(content.slice(0, (int) request.getReadLimit())));
+        call.sendContent(ReadResponse.DATA_FIELD_NUMBER, payload, () -> {
+            writtenContentCount.incrementAndGet();
+            call.sendStatus(Status.OK);
+        });
+    }
+
     private void sendLargeResponse(GrpcCall<ReadResponse> call) {
         call.reserveMemory(RESPONSE_BYTES, () -> {
             assertThat(budget.getUsedBytes()).isLessThan(BUDGET_BYTES);
@@ -315,9 +387,18 @@ class GrpcServerTest {
     }
 
     private static <R> CompletableFuture<Status> startCall(ClientCall<?, R> call) {
+        return startCall(call, _ -> {});
+    }
+
+    private static <R> CompletableFuture<Status> startCall(ClientCall<?, R> call, Consumer<R> responseHandler) {
         var status = new CompletableFuture<Status>();
         call.start(
                 new ClientCall.Listener<>() {
+                    @Override
+                    public void onMessage(R response) {
+                        responseHandler.accept(response);
+                    }
+
                     @Override
                     public void onClose(Status finalStatus, Metadata trailers) {
                         status.complete(finalStatus);

@@ -14,9 +14,15 @@ final class BodyReader {
     /** Sizes a connection's reads. It is set before the first, since a channel keeps that one's allocator. */
     static final class Allocator extends AdaptiveRecvByteBufAllocator {
         private int bulkReadBytes;
+        private boolean isMultiplexed;
 
         Allocator() {
             super(512, 8 << 10, HttpLimits.MAX_READ_BYTES);
+        }
+
+        /** Makes the reads large whenever input is plentiful. For HTTP/2, whose flow control bounds the input and which never pauses reading. */
+        void enableMultiplexing() {
+            isMultiplexed = true;
         }
 
         @Override
@@ -34,7 +40,11 @@ final class BodyReader {
 
             @Override
             public ByteBuf allocate(ByteBufAllocator allocator) {
-                return allocator.ioBuffer(Math.max(guess(), bulkReadBytes));
+                int guessedBytes = guess();
+                return allocator.ioBuffer(
+                        isMultiplexed && guessedBytes >= HttpLimits.MAX_READ_BYTES
+                                ? MAX_BULK_READ_BYTES
+                                : Math.max(guessedBytes, bulkReadBytes));
             }
 
             @Override

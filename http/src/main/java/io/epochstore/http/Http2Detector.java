@@ -35,6 +35,9 @@ final class Http2Detector extends ByteToMessageDecoder {
         while (!equals(pipeline.last())) {
             pipeline.removeLast();
         }
+        if (context.channel().config().getRecvByteBufAllocator() instanceof BodyReader.Allocator allocator) {
+            allocator.enableMultiplexing();
+        }
         http2Acceptor.accept(context.channel());
         pipeline.remove(this);
     }

@@ -35,7 +35,7 @@ final class TrainingLoad implements AutoCloseable {
     private static final String LARGE_SIZES = """
             [{"weight": 0.94, "min_bytes": 65537, "max_bytes": 200000}, {"weight": 0.06, "min_bytes": 200000, "max_bytes": 2500000}]""";
 
-    /** With {@link ServerTraining}'s rounds they write about 150 MB, of which the cluster keeps up to four copies. */
+    /** With {@link ServerTraining}'s rounds they write about 200 MB, of which the cluster keeps up to four copies. */
     static final List<Shape> SHAPES = List.of(
             new Shape(Protocol.NATIVE, false, 1, 16_000),
             new Shape(Protocol.NATIVE, false, 200, 400),
@@ -43,9 +43,9 @@ final class TrainingLoad implements AutoCloseable {
             new Shape(Protocol.FORWARDING, false, 1, 300),
             new Shape(Protocol.HTTP, false, 30, 1_200),
             new Shape(Protocol.HTTP, true, 1, 80),
-            new Shape(Protocol.GRPC, false, 1, 200),
-            new Shape(Protocol.GRPC_STREAM, false, 1, 150),
-            new Shape(Protocol.GRPC_STREAM, true, 1, 20));
+            new Shape(Protocol.GRPC, false, 1, 1_200),
+            new Shape(Protocol.GRPC_STREAM, false, 1, 600),
+            new Shape(Protocol.GRPC_STREAM, true, 1, 80));
 
     /** {@code clientCount} clients, each with its own TLS handshakes, share the {@code operationCount} operations of a round. */
     record Shape(Protocol protocol, boolean hasLargeBlobs, int clientCount, int operationCount) {}
