@@ -1,5 +1,6 @@
 package io.epochstore.bench.command;
 
+import io.epochstore.bench.BenchException;
 import io.epochstore.bench.overload.Scenario;
 import io.epochstore.bench.overload.ScenarioOptions;
 import io.epochstore.bench.overload.ScenarioResult;
@@ -39,7 +40,11 @@ public final class OverloadCommand extends SupervisedCommand {
     private List<String> scenarioNames =
             Stream.of(Scenario.values()).map(Scenario::getKey).toList();
 
-    @Option(names = "--protocol", split = ",", paramLabel = "PROTOCOL", description = "native, forwarding or http.")
+    @Option(
+            names = "--protocol",
+            split = ",",
+            paramLabel = "PROTOCOL",
+            description = "native, forwarding or http; for surge also grpc or grpc-stream.")
     private List<String> protocolNames = List.of("native", "http");
 
     @Option(names = "--runs", paramLabel = "N", description = "Runs of each scenario over each protocol.")
@@ -81,9 +86,16 @@ public final class OverloadCommand extends SupervisedCommand {
                 .map(name -> LoadOptions.parseConstant("scenario", name, Scenario.values()))
                 .toList();
         List<Protocol> protocols = protocolNames.stream()
-                .map(name -> LoadOptions.parseConstant(
-                        "protocol", name, new Protocol[] {Protocol.NATIVE, Protocol.FORWARDING, Protocol.HTTP}))
+                .map(name -> LoadOptions.parseConstant("protocol", name, new Protocol[] {
+                    Protocol.NATIVE, Protocol.FORWARDING, Protocol.HTTP, Protocol.GRPC, Protocol.GRPC_STREAM
+                }))
                 .toList();
+        if ((protocols.contains(Protocol.GRPC) || protocols.contains(Protocol.GRPC_STREAM))
+                && scenarios.stream().anyMatch(scenario -> scenario != Scenario.SURGE)) {
+            throw new BenchException(
+                    "the scenarios are %s, but --protocol grpc and grpc-stream run only surge",
+                    String.join(", ", scenarioNames));
+        }
         LoadOptions.checkRange("--runs", runCount, 1, 1000);
         servers.limitCpusByDefault(MAX_DEFAULT_SERVER_CPU_COUNT);
         ScenarioOptions options = new ScenarioOptions(

@@ -2,6 +2,7 @@ package io.epochstore.bench.overload;
 
 import io.epochstore.bench.BenchException;
 import io.epochstore.bench.driver.BlobDriver;
+import io.epochstore.bench.driver.GrpcDriver;
 import io.epochstore.bench.driver.HttpDriver;
 import io.epochstore.bench.driver.NativeDriver;
 import io.epochstore.bench.load.ClientInstance;
@@ -43,6 +44,7 @@ final class ClientFactory implements AutoCloseable {
     private final Consumer<Throwable> fatalErrorHandler;
     private final List<NodeInfo> nodes;
     private final List<NettyEventLoop> loops = new ArrayList<>();
+    private final List<GrpcDriver> grpcDrivers = new ArrayList<>();
     private final LongAdder pendingCount = new LongAdder();
     private int clientCount;
 
@@ -130,13 +132,22 @@ final class ClientFactory implements AutoCloseable {
 
     @Override
     public void close() {
+        grpcDrivers.forEach(GrpcDriver::close);
         loops.forEach(NettyEventLoop::close);
     }
 
     private ClientInstance createDirectClient(NettyEventLoop loop, Duration extraHttpTimeout) {
-        return protocol == Protocol.HTTP
-                ? createHttpClient(loop, extraHttpTimeout, streamUrls().toList())
-                : createJavaClient(loop);
+        return switch (protocol) {
+            case HTTP -> createHttpClient(loop, extraHttpTimeout, streamUrls().toList());
+            case GRPC, GRPC_STREAM -> createGrpcClient(loop, streamUrls().toList());
+            default -> createJavaClient(loop);
+        };
+    }
+
+    private ClientInstance createGrpcClient(NettyEventLoop loop, List<String> urls) {
+        ClusterAccess access = createAccess();
+        grpcDrivers.add(new GrpcDriver(loop, () -> urls, access.credentials(), protocol == Protocol.GRPC));
+        return createInstance(loop, grpcDrivers.getLast(), access.createTransport(loop, null));
     }
 
     private ClientInstance createHttpClient(NettyEventLoop loop, Duration extraTimeout, List<String> urls) {

@@ -22,6 +22,7 @@ class OverloadCommandTest {
     @ParameterizedTest
     @CsvSource({
         "surge, http",
+        "surge, grpc",
         "restart, native",
         "restart, http",
         "uploads, http",
