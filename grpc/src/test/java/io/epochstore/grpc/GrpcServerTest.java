@@ -153,7 +153,7 @@ class GrpcServerTest {
     void releasesUnreadContentAtTimeoutOrCancellation(boolean isCancelled) {
         startServer(isCancelled ? LONG_TIMEOUT : Duration.ofSeconds(3));
         ClientCall<ReadRequest, ReadResponse> call = channel.newCall(CacheMethods.READ, CallOptions.DEFAULT);
-        var _ = startCall(call);
+        CompletableFuture<Status> status = startCall(call);
         call.sendMessage(ReadRequest.newBuilder().setReadLimit(CONTENT_BYTES).build());
         call.halfClose();
         waitUntil(() -> content.refCnt() > 1);
@@ -165,6 +165,8 @@ class GrpcServerTest {
         waitUntil(() -> content.refCnt() == 1 && budget.getUsedBytes() == 0);
         assertThat(writtenContentCount).hasValue(0);
         waitUntil(() -> server.getConnectionCount() == (isCancelled ? 1 : 0));
+        call.request(Integer.MAX_VALUE);
+        assertThat(status.join().isOk()).isFalse();
     }
 
     @Test
