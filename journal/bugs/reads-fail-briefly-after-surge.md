@@ -24,11 +24,18 @@ Each figure is one surge, on 4 CPUs of a busy machine.
 | ... and clients with short backlogs pause between reads (not kept) | 0; 0 |
 | The row before, but only for 3 s after the kernel has reported reordered packets or a long round trip | 306; 1; 9; 3; 4 |
 | ... for 10 s, and retransmitted requests count too | 0; 3 |
-| **... and a slot for each 0.6 s beyond 1.2 s** | 0; 0 |
+| ... and a slot for each 0.6 s beyond 1.2 s | 0; 0; 1 |
+| The same with a surge that is a tenth larger, as in the rows below | 0; 1 |
+| ... with pauses, later but faster growth, and the oldest read first until 4.5 s (not kept) | 0; 55; 68; 3; 1; 16 |
+| **A backlog of over 3 s and 11 reads sheds its oldest** | 0; 0; 0 |
+| ... of over 2.5 s and 9 reads | 0; 0; 0 |
+
+More slots make every response slower, since each connection's window stays at a few packets. So near the link's limit only shedding gives a margin: with it no read took over 4 s,
+against about 60 without. Its cost is 16 to 19 reads that fail in the first 2 s after the surge, and some during it, which were not counted.
 
 Without the kernel's evidence the window would also shrink for a slow disk, which more concurrency helps. The wrong guess was that lost responses leave gaps: this link drops them whole,
 and only the client's own retransmission shows that. Nothing on the nodes had to change.
 
-**Left.** Gateways have no such window, and neither have clients without epoll. A larger surge than the link can carry within the timeout still fails reads, in the client's queue.
+**Left.** Gateways have no such window, and neither have clients without epoll.
 
 **Tests.** `SaturatedLinkTest`, and `bin/reproduce reads-fail-briefly-after-surge`.

@@ -64,6 +64,20 @@ class SaturatedLinkTest {
     }
 
     @Test
+    void shedsABacklogThatWouldOutlastTheTimeout() {
+        reportsCongestion = true;
+        List<ProtocolClient> clients =
+                IntStream.range(0, 50).mapToObj(this::createClientWithMap).toList();
+        offerReads(clients, 190, 5);
+        offerReads(clients, 8 * 190, 3);
+        offerReads(clients, 190, 2);
+
+        offerReads(clients, 190, 10);
+
+        assertThat(results).isNotEmpty().hasOnlyElementsOfType(GetResult.Found.class);
+    }
+
+    @Test
     void slowNodesDoNotLimitTheReadsInFlight() {
         offerReads(List.of(cluster.client), 10, 1);
         delayAllNodes(Duration.ofMillis(200));

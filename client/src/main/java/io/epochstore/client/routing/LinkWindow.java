@@ -26,6 +26,15 @@ public final class LinkWindow {
 
     private static final long WAIT_NANOS_PER_SLOT = TimeUnit.MILLISECONDS.toNanos(600);
 
+    /**
+     * The waiting reads that the recent rate cannot serve within this time fail early. Otherwise they would fail at their timeout, and
+     * take with them reads that start after the overload has ended.
+     */
+    private static final double MAX_BACKLOG_NANOS = TimeUnit.MILLISECONDS.toNanos(3000);
+
+    /** A stalled connection lowers the rate for a moment, which must not shed a short queue. */
+    private static final int MIN_BACKLOG_COUNT = 11;
+
     private static final int MAX_NARROW_SLOT_COUNT = 4;
     private static final int UNLIMITED = Integer.MAX_VALUE;
 
@@ -85,6 +94,7 @@ public final class LinkWindow {
             loop.schedule(CHECK_INTERVAL_NANOS, () -> {
                 isCheckScheduled = false;
                 callWaiters();
+                shedBacklog();
                 scheduleCheck();
             });
         }
@@ -102,6 +112,11 @@ public final class LinkWindow {
         } finally {
             isCallingWaiters = false;
         }
+    }
+
+    private void shedBacklog() {
+        int maxCount = (int) Math.max(MIN_BACKLOG_COUNT, decayedReadCount * MAX_BACKLOG_NANOS / RATE_DECAY_NANOS);
+        waiters.shedExcess(maxCount, ORDINARY_WAIT_NANOS, loop.readNanos());
     }
 
     private boolean mayCallWaiter(long nowNanos) {

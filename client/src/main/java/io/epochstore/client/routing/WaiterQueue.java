@@ -35,6 +35,13 @@ final class WaiterQueue {
         return waiters.isEmpty();
     }
 
+    /** Sheds the oldest entries beyond {@code maxCount} that have waited for {@code minWaitNanos}. */
+    void shedExcess(int maxCount, long minWaitNanos, long nowNanos) {
+        while (getMaxWaitNanos(nowNanos) >= minWaitNanos && waiters.size() > maxCount) {
+            waiters.removeFirst().shed(this);
+        }
+    }
+
     void addWaiter(Waiter waiter) {
         removeCancelledWaiters();
         waiters.addLast(waiter);
