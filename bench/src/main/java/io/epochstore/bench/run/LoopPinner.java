@@ -14,10 +14,14 @@ import java.util.stream.Stream;
 
 /**
  * Gives the event loop of each storage node a CPU that no other node's loop uses, as a node on its own machine has. The
- * scheduler otherwise queues one loop behind another while CPUs are idle. See {@code journal/churn-latency.md}.
+ * scheduler otherwise queues one loop behind another while CPUs are idle. The thread that collects the node's garbage gets the same
+ * CPU, which the loop leaves during a collection. See {@code journal/churn-latency.md}.
  */
 final class LoopPinner {
     private static final String LOOP_THREAD_SUFFIX = "-replica";
+
+    /** The content of {@code comm} for the thread on which the serial collector runs. */
+    private static final String COLLECTOR_THREAD_NAME = "VM Thread\n";
 
     private final BitSet serverCpus;
 
@@ -57,7 +61,9 @@ final class LoopPinner {
                 if (!knownThreads.contains(task + name)) {
                     CpuAffinity.confineThread(
                             Integer.parseInt(task.getFileName().toString()),
-                            name.startsWith(node.name() + LOOP_THREAD_SUFFIX) ? loopCpus : serverCpus);
+                            name.startsWith(node.name() + LOOP_THREAD_SUFFIX) || name.equals(COLLECTOR_THREAD_NAME)
+                                    ? loopCpus
+                                    : serverCpus);
                 }
             }
         } catch (IOException | UncheckedIOException _) {
