@@ -143,7 +143,7 @@ class WriteAssemblerTest implements WriteAssembler.Output, WritePreparer {
                     (request, responder) -> {
                         byte[] digest =
                                 Digest.compute(((StageChunk) request).payload()).toBytes();
-                        var unused = resumption.thenRun(() -> responder.accept(new Response.Content(1, 0, digest)));
+                        var _ = resumption.thenRun(() -> responder.accept(new Response.Content(1, 0, digest)));
                     });
             server.setWritePreparer(this);
             var endpoint = new Endpoint("node-1", RpcFixture.HOST, server.getPort());
