@@ -38,3 +38,38 @@ the buffers of reads would remove a fifth of those, so it was not built. A young
 |---|---|
 | `poll_interval=1ms` | No change at 450,000: the loops took 10.5 cores, and already read several sockets in each iteration |
 | A busy client holds its first requests for up to 1.5 ms after a connection's last packet, and a node its acknowledgments for 2.5 ms. In the commit "Let a busy loop's small frames wait for others" | 3 nodes at 37,500 ops/s: 19,300 TCP segments a second instead of 29,200, and 19% less time in the client's loops. At 450,000: the replica loops took about 9 cores instead of 10, half of that by the batched verification of duplicates in the same build. But the steady GET p99 was 11 ms instead of 8 to 10. Removed for requests, since latency is the limit that is missed |
+| A busy node's acknowledgments wait for up to 1.5 ms after a connection's last packet (`FlushScheduler`). It answers each connection before it reads the next. Misses [share their ledger reads](shared-epoch-reads.md) | Kept. Timed only together, below |
+
+`OpenLoopDetector` keeps the acknowledgments from waiting while callers wait for them, and a loop with under 24,000 requests a second delays nothing.
+
+Three nodes and three members on 3 CPUs of a busy guest, with TLS, alternating. Latencies are the median second's.
+
+| | Before | After |
+|---|---|---|
+| The churn mix at 37,500 ops/s: GET p99 (ms) | 9.3; 9.6; 6.6 | 8.7; 8.8; 7.2 |
+| Its nodes' CPU time (µs/op) | 47; 49; 45 | 48; 46; 48 |
+| 20,000 misses a second: nodes' CPU time (µs/op) | 70; 69 | 60; 57 |
+| The ledger's (µs/op) | 45; 41 | 30; 34 |
+
+Misses cost a sixth less. The mix shows no difference beyond the noise there, where six JVMs share three CPUs.
+
+## With the events
+
+Commit `b55bff23`, which also has batched verification of duplicates, faster fills, partition epochs and new training. The 32-vCPU guest, one run each. CPU figures are cores.
+
+| Ops/s | Worst GET; PUT p99 (ms) | Quiet second | Correct | Drain (s) | Loops; their wait for a CPU | Compilers | Ledger | Commit threads | Others |
+|---|---|---|---|---|---|---|---|---|---|
+| 450,000 | 32; 57 | 7; 13 | No: the retire of the drained nodes was unfinished | 61 | 10.4; 3.2 | 0.4 to 2.4 | 1.4 | 0.6, or 2.1 in new memory | 1.5 to 2.5 |
+| 315,000 | 25; 47 | 4; 9 | Yes | 57 | 9.5; 3.8 | 0.6 to 2.6 | 1.5 | 0.5, or 1.7 | 1.2 to 2.9 |
+| 315,000 without events, for 20 s | 8.1; 15.2 | | Yes | | 10.0; 1.6 | 0.7 | 1.3 | 1.6 in new memory | 1.4 |
+| 225,000 | 11.6; 26.0 | 4; 9 | Yes | 24 | 9.6; 1.0 to 3.9 | 0.5 to 2.5 | 1.6 | 0.5 | 1.1 to 3.2 |
+
+| Event, at 315,000 ops/s | That second's GET p99 (ms), against 4 | Cause |
+|---|---|---|
+| Pause | 4 | |
+| Drain | 18 | The first placement change: compilers take 2 cores, and the loops run interpreted code. It was 106 ms at 450,000 before partition epochs and the new training, and is now 33 |
+| Add, until the nodes are full | 9 to 15 | The three new loops, their compilers and the transfers fill the 16 cores |
+| 4 s after the first retire; kill of the leader; maintenance | 39; 15 to 20; 22 | Not profiled apart |
+
+**The loops take 10 cores at all three rates.** A loop with less to do wakes more often and sends smaller packets, so a lower cost for each request frees no CPU for the events.
+Once the cores are full, a young collection takes 8 ms at p90 and 25 to 33 at p99, instead of 3 and 5.
