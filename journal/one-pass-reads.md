@@ -25,3 +25,88 @@ Considered and not built:
 - **Closing the connection if a deferred read fails**, as a failed file range did. A corrupt tag on intact content would then have failed every read of that copy.
 - **Trying the deferred read without `cachestat`.** An uncached read would start only when the socket has room, and so would not overlap with earlier responses.
 - **Deleting the gateway's fingerprints.** They still spare hot blobs the hash without TLS or tags.
+
+## Measurements
+
+All guests had Zen 3 vCPUs. Figures are µs of server CPU time for an operation, with TLS. "Busy" means that other work kept the guest's load average at 60 to 100, and identical runs then differed by up to 40%.
+
+**Each step by itself**, for uniform 1 MiB GETs from 3 nodes on 2 CPUs of the busy guest, in memory. The rows of one step alternated in one cluster, in runs of 1 s, unless stated.
+
+| Step | Before | After |
+|---|---|---|
+| Tags instead of the gateway's hash, with deferred reads; HTTPS, consecutive clusters | 2,436; 2,555; 2,379 | 1,460; 1,725; 1,632 |
+| Deferred reads alone; Java client, consecutive clusters | 1,291; 1,346; 1,118 | 1,181; 1,306; 1,167, which is no gain |
+| **The chunk in the pool of huge pages**; HTTPS, a slower period | 2,304; 2,187; 2,522; 2,581; 2,389; 1,915; 1,933 | 1,624; 1,779; 2,071; 1,788; 1,851; 1,399; 1,343 |
+| ... and the ciphertext too | The cell above right | 1,885; 1,693; 2,010; 1,982; 2,162; 1,665; 1,233, which is no gain |
+
+A first guess was that the kind of buffer does not matter, as [large-blob-cpu](large-blob-cpu.md) had found. **That was wrong for a whole MiB.** On an idle guest, the copy from the page cache
+into a buffer of Netty's pool was 31% of a native read, and one reused huge page lowered the median from 1,855 to 1,388. In C, the destination's alignment made no difference.
+
+Variants without a clear gain, as medians of five runs against 1,321 over HTTPS and 1,467 natively:
+
+| Variant | HTTPS | Java client |
+|---|---|---|
+| No `yieldCpu` | 1,331 | 1,409 |
+| One send for the MiB; natively, one for each piece | 1,297 | 1,344 |
+| Pieces of 128 KiB; of 512 KiB | 1,338; 1,238 | 1,619, sent singly; 1,506 |
+| No cache of hot chunks | 1,221 | |
+| No tag check, as the bound of a faster GMAC | 1,122 | |
+
+A faster GMAC needs a newer OpenSSL on the machine: neither tcnative nor ACCP exports its own. Computing the tag of each 128 KiB right after its read saved 45 to 95 µs in C, and is not built.
+
+**Two faults that only profiles showed.** One of six bulk connections stayed on the replica's loop, which then sent whole chunks. The likely cause is that TLS passed its hello in two buffers,
+and `LaneRouter` looked only at the first. And the local transport dropped `isVerified` from a read that had missed the page cache, so the gateway still hashed it.
+
+**Other reads over HTTPS**, at a replica, without the compilers' time. The old and the new version ran side by side on 2 busy CPUs each, with the same JVM options and the client on the same CPUs.
+
+| Read | Before | After |
+|---|---|---|
+| 100 KiB | 408; 425; 392 | 275; 267; 300 |
+| 1 MiB | 1,833; 1,833; 1,667 | 1,400; 1,233; 1,367 |
+| 1 MiB that misses the page cache | 2,400; 2,333; 2,367 | 2,033; 1,933; 1,867 |
+| 10 MiB, for each MiB; the first run misses the cache | 2,500; 2,050; 1,800 | 1,950; 1,250; 950 |
+| 256 MiB, likewise | 2,148; 2,031; 1,797 | 1,406; 1,289; 977 |
+| A random range of 4 KiB in that blob, likewise | 1,867; 667; 467 | 1,500; 500; 467 |
+| A random range of 1 MiB | 1,467; 1,333; 1,400 | 1,067; 1,133; 1,133 |
+| 10 MiB to each of 20 clients at up to 1.3 MB/s, for each MiB | 7,150 | 6,550 |
+
+## Where the time goes
+
+Percent of the servers' samples, with 6 nodes on 4 CPUs, before the pool of huge pages and the bulk decryption. Two clusters ran at once on the idle guest, so the totals are higher than one alone would have.
+SeaweedFS ran alone there, and needed 1,580 µs for a GET and 295 to 346 for the mix.
+
+| Part | Java client | HTTPS at a replica | HTTPS at any node | HTTPS, 4 KiB mix |
+|---|---|---|---|---|
+| Reading the page cache | 34 | 27 | 17 | |
+| The tag | | 10 | 6 | |
+| Encrypting; decrypting | 24; 1 | 16; 1 | 18; 7 | 6; 4 |
+| Sending; receiving | 18; 0 | 16; 0 | 15; 7 | 16; 3 |
+| Compilers | 3 | 9 | 6 | 10 |
+| All Java code, also within the rows above | 18 | 18 | 21 | 41 |
+| Total, µs | 1,855 | 2,213 | 2,732 | 141 |
+
+On the busy guest, C needs 110 to 300 µs to read a MiB from the page cache, and about 200 for its tag. [Earlier figures](large-blob-cpu.md) give 150 for the cipher and 200 for the socket.
+So the floor on this CPU is about 480 natively and 680 at a replica, where 2.5 and 2 times SeaweedFS's rate permit 645 and 810.
+Beyond that floor are BoringSSL's copy of each record, and code that runs once for each GET. That is cold in the CPU's caches, and takes about half a minute to be fully compiled.
+
+## Small HTTPS requests
+
+Five times the peer's rate permits 65 µs, and is **missed**. The profile is flat: no Java method has over 1.1%. The gateways have 50%, the replicas with their commits 31%, the compilers 10% and the ledger 6%.
+Sending alone is 23 µs, of which 10 wake the client. The cache of small blobs is now asked before any client object exists, and a miss needs no window or sink; neither change was timed alone.
+
+Twelve loops share 4 CPUs, so the designs that were tried give each loop longer turns. They alternated in one cluster on the idle guest, while it was still compiling:
+
+| Design | Runs |
+|---|---|
+| Unchanged | 167; 204; 141; 140 |
+| Time slices of 3 ms instead of 300 µs | 214; 169; 146; 122 |
+| `SCHED_BATCH`, with which a loop that wakes preempts none | 199; 150; 118; 120 |
+| The replicas poll once a millisecond | 209; 174; 144; 151 |
+| The gateways do too | 197; 151; 145; 113 |
+| Both poll every 3 ms | 151; 123; 122; 109 |
+
+The best two gain about a seventh, and neither is used: one gives up the preemption that [keeps small requests fast beside transfers](http-overload.md), and the other adds up to 6 ms to a request.
+
+## Choosing a replica
+
+`GET /v1/placement` gives a client the replicas of every partition, and `?redirect=true` serves one that cannot keep a table. Both were documented already, and nothing was added.
