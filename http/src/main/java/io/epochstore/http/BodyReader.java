@@ -1,5 +1,6 @@
 package io.epochstore.http;
 
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.net.ReceiveThreshold;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -56,6 +57,7 @@ final class BodyReader {
 
     private final Channel channel;
     private final ReceiveThreshold threshold = new ReceiveThreshold();
+    private ByteBufAllocator previousAllocator = ByteBufAllocator.DEFAULT;
     private int expectedBytes;
     private boolean isReading;
 
@@ -69,6 +71,10 @@ final class BodyReader {
         if (newBytes == expectedBytes) {
             return;
         }
+        if (expectedBytes == 0) {
+            previousAllocator = channel.alloc();
+        }
+        channel.config().setAllocator(newBytes > 0 ? AlignedBuffers.BULK_ALLOCATOR : previousAllocator);
         expectedBytes = newBytes;
         if (channel.config().getRecvByteBufAllocator() instanceof Allocator allocator) {
             allocator.bulkReadBytes = Math.min(newBytes, MAX_BULK_READ_BYTES);

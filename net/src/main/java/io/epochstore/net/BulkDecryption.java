@@ -62,7 +62,10 @@ final class BulkDecryption extends ChannelInboundHandlerAdapter {
         try {
             context.fireChannelRead(message);
         } finally {
-            config.setAllocator(allocator.original);
+            // A handler may have set another one since.
+            if (allocator.equals(config.getAllocator())) {
+                config.setAllocator(allocator.original);
+            }
         }
     }
 }
