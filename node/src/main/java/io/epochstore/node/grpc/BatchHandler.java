@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** {@code FindMissingBlobs}, {@code BatchUpdateBlobs} and {@code BatchReadBlobs}. */
-record BatchHandler(BlobService service) {
+record BatchHandler(BlobService service, CheckQueue checks) {
     /** The content of one batch. It leaves a quarter of a message for digests and statuses. */
     static final int MAX_BATCH_BYTES = GrpcLimits.MAX_MESSAGE_BYTES / 4 * 3;
 
@@ -46,6 +46,25 @@ record BatchHandler(BlobService service) {
         List<BlobId> blobs =
                 request.getBlobDigestsList().stream().map(BlobId::parse).toList();
         Runnable releaseMemory = call.retainMemory();
+        checks.addCheck(blobs.size(), releaseSlot -> {
+            Runnable onEnd = () -> {
+                releaseSlot.run();
+                releaseMemory.run();
+            };
+            if (call.isEnded()) {
+                onEnd.run();
+            } else {
+                checkBlobs(namespace, request, blobs, call, onEnd);
+            }
+        });
+    }
+
+    private static void checkBlobs(
+            BlobService namespace,
+            FindMissingBlobsRequest request,
+            List<BlobId> blobs,
+            GrpcCall<FindMissingBlobsResponse> call,
+            Runnable onEnd) {
         SavedSizeQuery.findSavedSizes(
                 namespace,
                 blobs.stream()
@@ -58,11 +77,11 @@ record BatchHandler(BlobService service) {
                             .filter(index -> !blobs.get(index).isPresent(savedSizes))
                             .forEach(index -> response.addMissingBlobDigests(request.getBlobDigests(index)));
                     call.sendResponse(response.build());
-                    releaseMemory.run();
+                    onEnd.run();
                 },
                 failure -> {
                     call.sendStatus(ApiStatuses.convertFailure(failure));
-                    releaseMemory.run();
+                    onEnd.run();
                 });
     }
 

@@ -38,7 +38,7 @@ public final class CacheServices {
     public static List<GrpcRoute<?, ?>> createRoutes(
             EventLoop loop, BlobService service, ActionCache actionCache, WriteRegistry writes) {
         ZstdLibrary.tryLoadLibrary(loop);
-        var batches = new BatchHandler(service);
+        var batches = new BatchHandler(service, new CheckQueue(loop));
         var actions = new ActionCacheHandler(actionCache);
         return List.of(
                 createForSingleRequest(CacheMethods.GET_ACTION_RESULT, Role.READ, actions::getResult),
