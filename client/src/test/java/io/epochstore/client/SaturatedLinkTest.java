@@ -66,8 +66,9 @@ class SaturatedLinkTest {
     @Test
     void shedsABacklogThatWouldOutlastTheTimeout() {
         reportsCongestion = true;
+        // With 50 clients each would read only 10 blobs, and share those reads.
         List<ProtocolClient> clients =
-                IntStream.range(0, 50).mapToObj(this::createClientWithMap).toList();
+                IntStream.range(0, 49).mapToObj(this::createClientWithMap).toList();
         offerReads(clients, 190, 5);
         offerReads(clients, 8 * 190, 3);
         offerReads(clients, 190, 2);

@@ -68,7 +68,7 @@ public final class BlobSet {
             CheckedClient client = instances.get(index).createCheckedClient(catalog);
             Iterator<KnownBlob> blobs =
                     streamPreload(index).takeWhile(_ -> failure.get() == null).iterator();
-            return ClosedLoop.startTasks(
+            return ClosedLoop.startAdaptiveTasks(
                     instances.get(index).loop(),
                     blobs,
                     concurrency,

@@ -10,20 +10,28 @@ import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Runs a task for each item on a loop, with a fixed number of tasks in progress. */
+/** Runs a task for each item on a loop, with a limited number of tasks in progress. */
 public final class ClosedLoop<T> {
+    private static final int MIN_ADAPTIVE_CONCURRENCY = 8;
+
+    /** Half of the time after which an HTTP attempt gives up its connection. */
+    private static final long PROMPT_NANOS = 200_000_000;
+
     private final Iterator<T> items;
     private final int concurrency;
     private final BiConsumer<T, Runnable> task;
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final Runnable onTaskDone = this::finishTask;
+    private double concurrencyLimit;
     private int runningCount;
+    private boolean isAdaptive;
     private boolean isStarting;
 
     private ClosedLoop(Iterator<T> items, int concurrency, BiConsumer<T, Runnable> task) {
         this.items = items;
         this.concurrency = concurrency;
         this.task = task;
+        concurrencyLimit = concurrency;
     }
 
     /**
@@ -34,6 +42,19 @@ public final class ClosedLoop<T> {
     public static <T> CompletableFuture<?> startTasks(
             Executor loop, Iterator<T> items, int concurrency, BiConsumer<T, Runnable> task) {
         ClosedLoop<T> closedLoop = new ClosedLoop<>(items, concurrency, task);
+        loop.execute(closedLoop::startMoreTasks);
+        return closedLoop.completion;
+    }
+
+    /**
+     * As {@link #startTasks}, but starts with few tasks, and goes up to {@code maxConcurrency} only while they are prompt. New JVMs
+     * cannot do thousands of TLS handshakes within an attempt's timeout, and each attempt that fails adds another.
+     */
+    public static <T> CompletableFuture<?> startAdaptiveTasks(
+            Executor loop, Iterator<T> items, int maxConcurrency, BiConsumer<T, Runnable> task) {
+        ClosedLoop<T> closedLoop = new ClosedLoop<>(items, maxConcurrency, task);
+        closedLoop.isAdaptive = true;
+        closedLoop.concurrencyLimit = Math.min(maxConcurrency, MIN_ADAPTIVE_CONCURRENCY);
         loop.execute(closedLoop::startMoreTasks);
         return closedLoop.completion;
     }
@@ -55,6 +76,15 @@ public final class ClosedLoop<T> {
         }
     }
 
+    private Runnable createTimedCompletion() {
+        long startNanos = System.nanoTime();
+        return () -> {
+            double change = System.nanoTime() - startNanos <= PROMPT_NANOS ? 0.1 : -0.5;
+            concurrencyLimit = Math.min(Math.max(concurrencyLimit + change, MIN_ADAPTIVE_CONCURRENCY), concurrency);
+            finishTask();
+        };
+    }
+
     private void finishTask() {
         runningCount--;
         if (!isStarting) {
@@ -64,9 +94,9 @@ public final class ClosedLoop<T> {
 
     private void startMoreTasks() {
         isStarting = true;
-        while (runningCount < concurrency && items.hasNext()) {
+        while (runningCount < concurrencyLimit && items.hasNext()) {
             runningCount++;
-            task.accept(items.next(), onTaskDone);
+            task.accept(items.next(), isAdaptive ? createTimedCompletion() : onTaskDone);
         }
         isStarting = false;
         if (runningCount == 0) {
