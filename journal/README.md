@@ -108,6 +108,8 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [tree-api](tree-api.md) | Trees over HTTP, as listings that rclone can copy | Previews by content type; an invented `Last-Modified`; buffering a large listing |
 | [http-gateway](http-gateway.md) | The gateway is a client of the cluster, on its own loops, and spools uploads | HTTP on the replica's loop; a second read path; concurrent pipelined requests |
+| [one-pass-writes](one-pass-writes.md) | The receiving thread hashes and tags a write in the buffer that the disk reads; a gateway hashes only if no replica has | Decrypting into that buffer; multi-buffer SHA-256; waiting for a slow third member |
+| [shared-uploads](shared-uploads.md) | Concurrent uploads of one blob fill one file, and start again alone after a mismatch | Waiting for the first upload; sharing without the client's request |
 | [one-pass-reads](one-pass-reads.md) | The sending thread reads, verifies and encrypts a chunk, and a gateway with TLS relies on tags | A derivation before a whole download; a tag for readers that hash; closing the connection after a failed read |
 | [http-large-reads](http-large-reads.md) | Hot chunks are sent from memory files | **The stored CRC32C alone**; `sendfile` from the store; direct buffers |
 | [http-conformance](http-conformance.md) | The server against RFC 9110 and 9112 | 400 without `Host`; 501 and 415 |
@@ -122,6 +124,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [admission](admission.md) | Deadlines by the client's monotonic time, shedding by the loop's delay, and shares of the free memory | Wall-clock deadlines; shedding by age alone; FIFO for memory |
 | [overload](overload.md) | A congestion window for each node and class of request | Spaced ticks; fixed windows; one limit for a client; pausing a connection for slow writes |
+| [duplicates-under-load](duplicates-under-load.md) | Large gRPC existence checks take turns | Limiting only their size reads |
 | [upload-flow-control](upload-flow-control.md) | Nodes grant upload windows | A congestion window for chunks; TCP back-pressure; shedding every standing queue |
 | [http-overload](http-overload.md) | Transfers never wait for memory, and large ones have their own loops | A fair queue for memory; a limit on requests in progress |
 | [surge](surge.md) | Reads yield to writes in the client, and the kernel drops excess connection attempts | Priority for writes; deferred registration of connections; a throttle from the first handshake |
