@@ -88,6 +88,17 @@ One node added to four, at 6,000 ops/s of the churn mix with TLS, 0.5 GB to copy
 | 1, 3 and 4, and three pings | Disk | 21.4 | 27; 53 |
 | Also the loop's delay | Disk | 19.4 | 35; 48 |
 
+`churn.json` with TLS on an idle 32-core AMD EPYC guest, with all of that, one run each:
+
+| Load | Drain; its retire; maintenance (s) | Worst window's p99 (ms): GET; PUT | Correct |
+|---|---|---|---|
+| 135,000 ops/s on disk | 29; 27; 14 | 16; 59 | Yes |
+| 450,000 in memory (a busy host) | 65; unfinished; 19 | 84; 154 | **No** |
+
+In memory, a new node's throttle was the limit in nearly every window, at 3 to 40 MB/s with a floor of 100. The waves no longer were: up to 65 partitions waited. So the backoffs for the disk and the network
+had acted on a cluster that has neither limit. Both measure latencies that include the wait for a CPU. While the event loop runs late, they now leave three quarters of the floor.
+**That last rule has a unit test, but has not been timed in `churn.json`.** By calculation the drain then takes about 30 s. Its price is that a node which lacks both CPU time and bandwidth fetches 72 MiB/s.
+
 ### The CPU time of a copied blob
 
 An idle drain of 4 KiB blobs with TLS took 46 µs of the servers' CPU time for each blob on that guest, without the compilers. Loopback TCP, the cipher, one hash and one write would take about a third of that (estimated).

@@ -27,6 +27,15 @@ The three changes were not timed apart.
 | 1 MB; 1.1 GB | 2.7, 1.9, 1.7; 2,199 | 2.6, 1.7, 1.6; 2,241 |
 | 1 MB, `verification_max_age=14d` | | 1.3, 1.3, 1.1; 0 |
 
+With a node of 5 GB in blobs of 1 MB, on an idle 32-core AMD EPYC guest, three maintenances in one cluster for each row:
+
+| `verification_max_age` | Seconds | Read | Share of the disk's rate |
+|---|---|---|---|
+| 0 | 3.5, 3.8, 3.9 | 10.2 GB at 2,909, 2,679 and 2,605 MB/s | 65, 71 and 72% of 4,493, 3,769 and 3,606 MB/s |
+| 14 days | 0.9 | 32 MB, or 0.6% of the node. That is about what the four scrubs read in this time | |
+
+The three peers' `repair_node_rate` permits 3,221 MB/s, so that is the limit here. Verified checks of those blobs reached 959 to 1,094 digests/s, and 186,000 to 195,000 with the age.
+
 A release still reads page by page, one partition at a time, so its small blobs cost a request each. Answering it from a pass through the whole partition was rejected: no prefix could be deleted until the pass
 ends, and its first reads would be as much older than the deletion.
 

@@ -33,6 +33,9 @@ final class RepairThrottle {
 
     private static final double MIN_READ_SHARE = 0.25;
 
+    /** While the event loop runs late, slow writes and pings may only have waited for a CPU, and so lower the floor no further. */
+    private static final double FLOOR_SHARE_ON_BUSY_CPUS = 0.75;
+
     private final EventLoop loop;
     private final NetworkBackoff networkBackoff = new NetworkBackoff();
     private final DiskBackoff diskBackoff = new DiskBackoff();
@@ -191,6 +194,9 @@ final class RepairThrottle {
         double minRate = floorBytesPerSecond * diskBackoff.updateShare(elapsedWindows, latencyTargetNanos);
         double networkCeiling = networkBackoff.updateCeiling(nowNanos, elapsedWindows, nowNanos - windowStartNanos);
         double adaptedRate = Math.min(Math.max(nextRate, minRate), networkCeiling);
+        if (maxLoopDelayNanos > latencyTargetNanos / LATENCY_TARGET_PER_LOOP_DELAY) {
+            adaptedRate = Math.max(adaptedRate, FLOOR_SHARE_ON_BUSY_CPUS * floorBytesPerSecond);
+        }
         rateBytesPerSecond = Math.min(Math.max(adaptedRate, minFloorBytesPerSecond), (double) budgetBytesPerSecond);
         hasClients = requestCount >= elapsedWindows;
         windowStartNanos = nowNanos;

@@ -95,6 +95,21 @@ class RepairThrottleTest {
     }
 
     @Test
+    void keepsMostOfTheFloorWhileBusyCpusDelayWritesAndPings() {
+        measureRate(60, () -> recordWrite(20), false);
+        throttle.recordRoundTrip(1, 100_000);
+        Runnable client = () -> {
+            recordWrite(200);
+            throttle.recordLoopDelay(Duration.ofMillis(2).toNanos());
+            if (throttle.startNetworkSample()) {
+                throttle.recordRoundTrip(1, Duration.ofMillis(50).toNanos());
+            }
+        };
+
+        assertThat(measureRate(3, client, false)).isBetween(70.0, 75.0);
+    }
+
+    @Test
     void neverDelaysASecondCopyForClients() {
         assertThat(measureRate(2, this::recordSlowRequest, true)).isGreaterThan(0.98 * BUDGET_MEBIBYTES);
     }
