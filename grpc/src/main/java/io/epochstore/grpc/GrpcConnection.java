@@ -15,7 +15,7 @@ final class GrpcConnection {
     static final int OUTPUT_BATCH_BYTES = 256 << 10;
 
     /** Room in a batch for the headers of its frames. */
-    private static final int BATCH_MARGIN_BYTES = 16 << 10;
+    private static final int BATCH_MARGIN_BYTES = 4 << 10;
 
     private final Channel channel;
     private final String host;

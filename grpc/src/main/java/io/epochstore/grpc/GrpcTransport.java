@@ -1,11 +1,11 @@
 package io.epochstore.grpc;
 
 import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.core.process.AlignedBuffers;
 import io.grpc.Codec;
 import io.grpc.DecompressorRegistry;
 import io.grpc.Server;
 import io.grpc.netty.NettyServerBuilder;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.WriteBufferWaterMark;
@@ -44,7 +44,7 @@ final class GrpcTransport {
                 .bossEventLoopGroup(config.loop().getNettyLoop())
                 .workerEventLoopGroup(config.loop().getNettyLoop())
                 .directExecutor()
-                .withChildOption(ChannelOption.ALLOCATOR, ByteBufAllocator.DEFAULT)
+                .withChildOption(ChannelOption.ALLOCATOR, AlignedBuffers.BULK_ALLOCATOR)
                 .withChildOption(
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
                         new WriteBufferWaterMark(

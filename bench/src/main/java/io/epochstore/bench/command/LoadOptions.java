@@ -37,11 +37,13 @@ public final class LoadOptions {
     /** Returns the constant with {@code name} in any letter case, or throws a {@link BenchException} that lists all. */
     static <T extends Enum<T>> T parseConstant(String kind, String name, T[] constants) {
         return Arrays.stream(constants)
-                .filter(constant -> constant.name().equalsIgnoreCase(name))
+                .filter(constant -> constant.name().replace('_', '-').equalsIgnoreCase(name))
                 .findFirst()
                 .orElseThrow(() -> new BenchException(
                         "unknown %s '%s', expected one of %s",
-                        kind, name, Arrays.toString(constants).toLowerCase(Locale.ROOT)));
+                        kind,
+                        name,
+                        Arrays.toString(constants).toLowerCase(Locale.ROOT).replace('_', '-')));
     }
 
     static long parseSize(String option, String text) {

@@ -22,7 +22,7 @@ class OverloadCommandTest {
     @ParameterizedTest
     @CsvSource({
         "surge, http",
-        "surge, grpc",
+        "surge, grpc-stream",
         "restart, native",
         "restart, http",
         "uploads, http",
