@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The Remote Execution API's blob services. An attempt that is unavailable or times out is repeated through the next node. */
 public final class GrpcDriver implements BlobDriver, AutoCloseable {
+    /** Further operations wait here. grpc-java's own queue sheds nothing, so in an overload every call would leave it too late. */
+    private static final int MAX_ACTIVE_OPERATIONS = 1024;
+
     private static final long RETRY_DELAY_NANOS = 50_000_000;
 
     /** Half of an operation's timeout, so that another attempt fits. */
@@ -42,6 +45,7 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
 
     private final NettyEventLoop loop;
     private final GrpcChannels channels;
+    private final Backlog backlog;
     private final long maxBatchedBytes;
     private final GrpcBatcher<BatchUpdateBlobsRequest.Request> updates;
     private final GrpcBatcher<BatchedRead> reads;
@@ -63,6 +67,7 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
             boolean usesBatches) {
         this.loop = loop;
         channels = new GrpcChannels(loop, urls, credentials);
+        backlog = new Backlog(loop, MAX_ACTIVE_OPERATIONS, 0);
         maxBatchedBytes = usesBatches ? Limits.MAX_INLINE_BYTES : -1;
         updates = new GrpcBatcher<>(loop, this::sendUpdates);
         reads = new GrpcBatcher<>(loop, this::sendReads);
@@ -218,7 +223,16 @@ public final class GrpcDriver implements BlobDriver, AutoCloseable {
     }
 
     private void runAttempts(long size, Consumer<Consumer<Reply>> attempt, Consumer<Reply> handler) {
-        runAttemptsUntil(loop.readNanos() + BlobDriver.computeTimeoutNanos(size), attempt, handler);
+        long deadlineNanos = loop.readNanos() + BlobDriver.computeTimeoutNanos(size);
+        backlog.submitOperation(
+                lagNanos -> runAttemptsUntil(deadlineNanos, attempt, reply -> {
+                    if (deadlineNanos - loop.readNanos() <= RETRY_DELAY_NANOS) {
+                        backlog.recordMissedDeadline(lagNanos);
+                    }
+                    backlog.finishOperation();
+                    handler.accept(reply);
+                }),
+                handler);
     }
 
     private void runAttemptsUntil(long deadlineNanos, Consumer<Consumer<Reply>> attempt, Consumer<Reply> handler) {

@@ -21,8 +21,6 @@ import io.netty.handler.codec.http.HttpVersion;
 import java.io.ByteArrayOutputStream;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,12 +45,10 @@ public final class HttpDriver implements BlobDriver {
     private final NettyEventLoop loop;
     private final HttpGateways gateways;
     private final @Nullable String authorization;
-    private final Deque<Call> waitingCalls = new ArrayDeque<>();
-    private final LagLimiter lagLimiter = new LagLimiter();
+    private final Backlog backlog;
     private final long extraTimeoutNanos;
     private @Nullable Function<Digest, String> firstUrlChooser;
     private String pathPrefix = "";
-    private int activeCount;
     private long retryCount;
 
     /**
@@ -69,6 +65,7 @@ public final class HttpDriver implements BlobDriver {
             Duration extraTimeout) {
         this.extraTimeoutNanos = extraTimeout.toNanos();
         this.loop = loop;
+        this.backlog = new Backlog(loop, MAX_ACTIVE_REQUESTS, extraTimeoutNanos);
         this.gateways = new HttpGateways(loop, urls, credentials, localAddress);
         this.authorization = credentials == null ? null : credentials.getAuthorizationHeader();
     }
@@ -119,26 +116,12 @@ public final class HttpDriver implements BlobDriver {
     }
 
     private void submitCall(Call call) {
-        if (activeCount < MAX_ACTIVE_REQUESTS) {
-            activeCount++;
-            call.startAttempt();
-        } else {
-            waitingCalls.add(call);
-        }
-    }
-
-    /** Passes the slot of a call that has ended to the oldest waiting call that is not shed. */
-    private void startWaitingCall() {
-        while (!waitingCalls.isEmpty()) {
-            Call call = waitingCalls.remove();
-            call.lagNanos = loop.readNanos() - call.submitNanos;
-            if (!lagLimiter.shouldShed(call.lagNanos - extraTimeoutNanos)) {
-                loop.execute(call::startAttempt);
-                return;
-            }
-            loop.execute(() -> call.handler.accept(Reply.SHED));
-        }
-        activeCount--;
+        backlog.submitOperation(
+                lagNanos -> {
+                    call.lagNanos = lagNanos;
+                    call.startAttempt();
+                },
+                call.handler);
     }
 
     /** One operation, through all of its attempts. */
@@ -268,14 +251,14 @@ public final class HttpDriver implements BlobDriver {
             } else {
                 // The backlog is the cause if it left less than the time of one attempt, however quickly those failed.
                 if (attemptCount == 1 || deadlineNanos - submitNanos - lagNanos < FIRST_STALL_TIMEOUT_NANOS) {
-                    lagLimiter.recordMissedDeadline(lagNanos);
+                    backlog.recordMissedDeadline(lagNanos);
                 }
                 finishCall(failure);
             }
         }
 
         private void finishCall(Reply reply) {
-            startWaitingCall();
+            backlog.finishOperation();
             handler.accept(reply);
         }
     }
