@@ -49,3 +49,13 @@ packages that only a start uses, which was not timed alone. Nodes listen after 6
 
 `CompilerPriority` used to lower C2 after 4 s of CPU time, whatever its queue. It now lowers it once the thread is mostly idle, and raises it after 3 s of backlog. `schedstat` shows both without a safepoint.
 That was not timed alone.
+
+## A preload over HTTPS
+
+With the smaller start, `bench micro mix --tls --protocol http` still failed its preload on 4 CPUs. The cause was in the generator: it opened 2,048 connections to new JVMs at once, and replaced each after 0.4 s.
+An HTTP preload now starts with 8 requests for each instance, and adds more only while they are prompt. Two of two starts then succeeded.
+
+## Left
+
+- A node registers as soon as it can, with about 2 s of C1's queue ahead of it. After a restart of all servers, waiting would only add to the outage; for a single node it was not built.
+- The first drain still discards optimized code: 5 to 9 methods in 3 s on each node, mostly at type checks of lambdas and generated codecs, of which the cache has no profile.

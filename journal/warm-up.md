@@ -3,7 +3,7 @@
 ## Problem
 
 In its first 45 s under churn, a node compiles about 5,000 methods with C1 and 1,500 with C2, and discards about 100 optimized ones. The compilers take 55% of its
-CPU time in the first 8 s. Of the remedies below, only eager compilation was kept.
+CPU time in the first 8 s. Of the remedies below, only eager compilation was kept. [cold-start](cold-start.md) later returned to late C2 and the extended training.
 
 The machines were 8-vCPU AMD EPYC guests whose host withheld up to 2 CPUs, so only large differences show.
 

@@ -10,6 +10,7 @@ import io.epochstore.bench.check.CheckedClient;
 import io.epochstore.bench.check.CopyCounter;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.check.Verdict;
+import io.epochstore.bench.driver.HttpDriver;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
@@ -68,10 +69,11 @@ public final class BlobSet {
             CheckedClient client = instances.get(index).createCheckedClient(catalog);
             Iterator<KnownBlob> blobs =
                     streamPreload(index).takeWhile(_ -> failure.get() == null).iterator();
-            return ClosedLoop.startAdaptiveTasks(
+            return ClosedLoop.startTasks(
                     instances.get(index).loop(),
                     blobs,
                     concurrency,
+                    instances.get(index).driver() instanceof HttpDriver,
                     (blob, onDone) -> runWithRetries(
                             MAX_ATTEMPTS,
                             handler -> client.putBlob(blob, client.getContent(blob), handler),

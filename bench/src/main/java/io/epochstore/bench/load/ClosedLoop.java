@@ -19,19 +19,20 @@ public final class ClosedLoop<T> {
 
     private final Iterator<T> items;
     private final int concurrency;
+    private final boolean isAdaptive;
     private final BiConsumer<T, Runnable> task;
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private final Runnable onTaskDone = this::finishTask;
     private double concurrencyLimit;
     private int runningCount;
-    private boolean isAdaptive;
     private boolean isStarting;
 
-    private ClosedLoop(Iterator<T> items, int concurrency, BiConsumer<T, Runnable> task) {
+    private ClosedLoop(Iterator<T> items, int concurrency, boolean isAdaptive, BiConsumer<T, Runnable> task) {
         this.items = items;
         this.concurrency = concurrency;
         this.task = task;
-        concurrencyLimit = concurrency;
+        this.isAdaptive = isAdaptive;
+        concurrencyLimit = isAdaptive ? Math.min(concurrency, MIN_ADAPTIVE_CONCURRENCY) : concurrency;
     }
 
     /**
@@ -41,20 +42,16 @@ public final class ClosedLoop<T> {
      */
     public static <T> CompletableFuture<?> startTasks(
             Executor loop, Iterator<T> items, int concurrency, BiConsumer<T, Runnable> task) {
-        ClosedLoop<T> closedLoop = new ClosedLoop<>(items, concurrency, task);
-        loop.execute(closedLoop::startMoreTasks);
-        return closedLoop.completion;
+        return startTasks(loop, items, concurrency, false, task);
     }
 
     /**
-     * As {@link #startTasks}, but starts with few tasks, and goes up to {@code maxConcurrency} only while they are prompt. New JVMs
-     * cannot do thousands of TLS handshakes within an attempt's timeout, and each attempt that fails adds another.
+     * As the other method. With {@code isAdaptive} it starts with few tasks, and goes up to {@code concurrency} only while they are prompt.
+     * That is for tasks with a connection each: new JVMs cannot do thousands of TLS handshakes within an attempt's timeout.
      */
-    public static <T> CompletableFuture<?> startAdaptiveTasks(
-            Executor loop, Iterator<T> items, int maxConcurrency, BiConsumer<T, Runnable> task) {
-        ClosedLoop<T> closedLoop = new ClosedLoop<>(items, maxConcurrency, task);
-        closedLoop.isAdaptive = true;
-        closedLoop.concurrencyLimit = Math.min(maxConcurrency, MIN_ADAPTIVE_CONCURRENCY);
+    public static <T> CompletableFuture<?> startTasks(
+            Executor loop, Iterator<T> items, int concurrency, boolean isAdaptive, BiConsumer<T, Runnable> task) {
+        ClosedLoop<T> closedLoop = new ClosedLoop<>(items, concurrency, isAdaptive, task);
         loop.execute(closedLoop::startMoreTasks);
         return closedLoop.completion;
     }
