@@ -47,6 +47,8 @@ So it is longer on few CPUs. The tests' caches cost 136 CPU seconds instead of 3
 Eager compilation now costs a node 1.1 s instead of 4. Separate caches alone gained little: a node still compiled 8,500 methods, since most are the JDK's and Netty's. The training also excludes the
 packages that only a start uses, which was not timed alone. Nodes listen after 6 to 8 s, and the rest of the time to ready is the members' election on saturated CPUs, hence their later C2.
 
+`bin/reproduce restart-under-load --rate 100000`, with 11 servers on 3 of those CPUs, was ready after 20 s and at 90% from 33 s on, in one run. Its generator had one CPU, and fell 5 s behind.
+
 `CompilerPriority` used to lower C2 after 4 s of CPU time, whatever its queue. It now lowers it once the thread is mostly idle, and raises it after 3 s of backlog. `schedstat` shows both without a safepoint.
 That was not timed alone.
 
