@@ -110,3 +110,23 @@ The best two gain about a seventh, and neither is used: one gives up the preempt
 ## Choosing a replica
 
 `GET /v1/placement` gives a client the replicas of every partition, and `?redirect=true` serves one that cannot keep a table. Both were documented already, and nothing was added.
+
+## What remains
+
+The final version has not run on an idle guest. On the busy one, on 2 CPUs, without the ahead-of-time cache and alternating with SeaweedFS, which needed 1,419 to 1,984 µs in twelve runs:
+
+| Load | µs | SeaweedFS's median cost, as a multiple | Target for the rate |
+|---|---|---|---|
+| Java client, which was the limit on its 2 CPUs | 1,495; 1,406; 1,391 | 1.2 | 2.5 |
+| HTTPS at a replica | 1,214; 1,101; 1,166 | 1.5 | 2 |
+| HTTPS at any of 6 nodes; the peer had 3 | 2,638; 2,570; 2,573 | 0.7 | 1.3 |
+
+**All three targets are missed there.** The native read does less work than the HTTPS one and yet costs more, which is not explained. Its socket threads have 75% of the samples, and hold a MiB
+of ciphertext besides the chunk, where the HTTP writer holds 256 KiB. The next attempt should read, encrypt and send unverified bytes in pieces that stay in the CPU's cache.
+The remote hop has not been profiled since the bulk decryption.
+
+**Small requests beside downloads may have become slower.** In `bench overload bulk --protocol http`, the old version's GET p99 rose from 2.4 to 4.0 ms in one run. The new one's rose from 3.8 to 9.9 and from 4.3 to 22.7,
+in runs that other work disturbed, and as much beside uploads. It needs an idle guest. A bulk loop now reads and verifies a whole chunk between two calls of `yieldCpu`.
+
+Beside 400 slow clients no operation failed, and a node's peak RSS differed from the old version's by +52 MiB over HTTPS and -11 MiB natively, in one run each.
+`large.json` with TLS, scaled down to 5 nodes and 100 ops/s on 3 busy CPUs, had no wrong or failed operation over either protocol, and exceeded its latency limits during the drain and the addition.
