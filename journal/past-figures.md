@@ -283,3 +283,11 @@ are `epochstore put` on the busy guest, behind `tc tbf` in a network namespace. 
 | Server CPU per 1 MiB PUT (ms)† | 12.4; 13.9; 11.0 | 14.8; 13.8; 13.0 |
 | 256 MiB over 1 Gbit/s (s) | 8.2; 8.2; 8.3 | 3.7; 3.5; 3.6 |
 | 5,000 files of 4 KiB over 100 Mbit/s (s) | 6.7; 6.7; 6.8 | 3.0; 3.9; 3.2 |
+
+## Churn goodput of release 0.2.0
+
+| Storage | Ops/s | Worst window GET p99 (ms) | PUT p99 (ms) | Slowest (ms) | Server CPU (µs/op) | CPUs withheld |
+|---|---|---|---|---|---|---|
+| Memory | 450,000 | 20.5; 12.8; 10.2 | 32.5; 26.1; 19.2 | 150; 115; 123 | 32 | 1.1; 0.1; 0.4 |
+| Memory, with TLS | 450,000 | 23.8; 13.1; 17.0 | 38.7; 21.5; 35.1 | 112; 106; 104 | 34 | 0.4; 0; 0 |
+| One disk for all nodes | 225,000 | 5.4; 15.9; 5.5 | 340; 2,687; 49 | 412; 4,014; 94 | 53 | 0.1; 0; 0 |

@@ -73,3 +73,28 @@ Commit `b55bff23`, which also has batched verification of duplicates, faster fil
 
 **The loops take 10 cores at all three rates.** A loop with less to do wakes more often and sends smaller packets, so a lower cost for each request frees no CPU for the events.
 Once the cores are full, a young collection takes 8 ms at p90 and 25 to 33 at p99, instead of 3 and 5.
+
+## Attempts to free CPUs for the events
+
+Three more runs at 315,000 ops/s, of `d4159971` with the paced probes of [majority-check](majority-check.md), and with each node's collector on its loop's CPU (`LoopPinner`). The host
+was busy, so they decide nothing about latency. No answer was wrong.
+
+| Variant | CPUs withheld | Worst GET; PUT p99 (ms) | Loops; ledger (cores), seconds 0 to 6 | Collections: p90; p99 (ms) |
+|---|---|---|---|---|
+| No other change | 3.1 | 186; 235. A retire was unfinished | 9.3; 1.0 | 9.4; 32 |
+| Clients hold their requests | 4.4 | Overloaded from second 17, with 2.8 million shed or failed operations | 9.7; 1.1 | 15; 46 |
+| `poll_interval=1ms` | 0.5 | 31; 53 | 9.5; 1.0 | 6.5; 13 |
+
+Neither kind of batching lowered the loops' time, which contradicts the 45 µs for each packet. Why is not known. Paced probes saved the ledger 0.3 cores before the first drain, and nothing
+after it, so they stay reverted. The collector keeps its loop's CPU, as on a machine of its own; only the last run suggests a gain.
+
+A closed loop of the 4 KiB mix with 64 callers on 3 CPUs lost nothing by the kept changes: the last run of each cluster had 60,700 and 57,700 ops/s before, and 61,600 and 62,600 after.
+
+## What stands in the way
+
+1. **The 16 cores are full once nodes are added**, at any rate from 225,000 ops/s. Besides the loops, 5 to 7 cores go to compilers, the ledger, commits and transfers, and preempt the loops.
+2. **The compilers never finish**: 1 to 2.5 cores for most of the run. Shared code such as `SslHandler` and the codecs is deoptimized whenever a new kind of traffic reaches it.
+3. **The ledger's threads take 1.3 to 1.8 cores, against 0.8 at `027a5e2b`.** The members' higher compile thresholds and the new spacing of probes came in between, and were not separated.
+4. **The new nodes fill for a minute** at 315,000 ops/s and above, so most windows have the cost of the transfers.
+
+The generator's loops are 80% busy at 450,000 ops/s, so 900,000 also needs a client that is twice as cheap. The cost of claims in the default namespace was not timed against 0.3.0.
