@@ -93,3 +93,15 @@ With 3 nodes that each had their PUTs of 450,000 ops/s, pulls took 7% of the loo
 | `O_NOATIME` | `touch_atime` was 0.3% of the loops' time. With a journal it can block the loop; not timed | Yes |
 
 Claims add 0.2 µs to an append ([claim-storage](claim-storage.md)). An operation of `churn.json` has 0.25 appends, so that is 0.05 of its 35 µs (computed).
+
+## What stands in the way
+
+**No run at 135,000 ops/s on disk has passed, and none was made after bulk verification began to yield.** The last two, on the idle machine and with the duplicates' changes, had these results:
+
+| Run | Worst window's GET; PUT p99 (ms) | Correct | Drain; its retire (s) | Server CPU (cores of 16) |
+|---|---|---|---|---|
+| First, on a new guest | 181; 549 | No: the retire was unfinished | 56; over 12 | 14.8 |
+| Second | 13; 63 | Yes | 26; 23 | 14.4 |
+
+The GET p99 also exceeded its limit in seconds without extra reads, when an operation was accepted or a node was killed. That points to the CPUs, but these runs were not profiled.
+Yielding may lengthen a retire, which must end within 15 s of the load. A run at 225,000 ops/s lost 10 CPUs to the host, and shows nothing.
