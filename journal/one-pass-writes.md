@@ -88,6 +88,7 @@ Locally and without the servers' cache, so the code is still warming. "After" ha
 |---|---|---|
 | 100 KiB PUT, server ms | 7.5; 4.5; 4.1, and 3.2; 3.3; 2.7 | **8.8; 7.7; 7.0, and 4.4; 4.3; 3.6**. With the old thresholds 5.2; 4.5; 2.7 |
 | 10 MiB PUT, server ms | 184; 164; 168 | 156; 134; 126 |
+| `bench overload slow` over HTTPS: failed small requests; peak resident MiB | 22,038; 709 | 0; 662. An earlier run of `bulk` and `slow` together had many failures, with the generator behind schedule on its one CPU |
 | 1 GiB upload, MB/s, limited by the client's one CPU | 124; 267 | 145; 290 |
 
 Blobs of 100 KiB show no gain, and may lose. They have not been timed on an idle machine.
