@@ -52,10 +52,20 @@ packages that only a start uses, which was not timed alone. Nodes listen after 6
 `CompilerPriority` used to lower C2 after 4 s of CPU time, whatever its queue. It now lowers it once the thread is mostly idle, and raises it after 3 s of backlog. `schedstat` shows both without a safepoint.
 That was not timed alone.
 
+On a 32-vCPU AMD EPYC guest that ran two other clusters on its other CPUs, the campaign measured a warm peak of 450,000 ops/s on 3 CPUs. At 300,000, the servers were ready 19 s after the restart, and
+goodput stayed at 90% from 27 s on (one run). So the target of 20 s is met from ready, and missed from the restart. The build and the training together took 74 s there.
+
+| CPU seconds until ready | C1 | C2 | Main thread | Rest |
+|---|---|---|---|---|
+| Each of 8 nodes | 1.9 | 1.3 | 0.8 | 1.5 |
+| Each of 3 members | 1.2 | Under 0.2 | 0.8 | 1.5 |
+
+That is 55 s for 3 CPUs, so the starts alone fill the 19 s. Over half is compilation, which JDK 25 cannot cache.
+
 ## A preload over HTTPS
 
 With the smaller start, `bench micro mix --tls --protocol http` still failed its preload on 4 CPUs. The cause was in the generator: it opened 2,048 connections to new JVMs at once, and replaced each after 0.4 s.
-An HTTP preload now starts with 8 requests for each instance, and adds more only while they are prompt. Two of two starts then succeeded.
+An HTTP preload now starts with 8 requests for each instance, and adds more only while they are prompt. Two of two such starts then succeeded, and so did the HTTPS starts with 1 MiB and 4 KiB blobs on the 32-vCPU guest.
 
 ## Left
 

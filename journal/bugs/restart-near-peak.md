@@ -13,6 +13,6 @@
 60,000 operations a second. The warm peak was not measured, and may be below that rate. The share was 40%, and 32% with the C2 threads reset to normal priority every second from outside (one run each).
 Both were still rising 80 s after the kill. With 8 nodes on those CPUs, the script did not finish its set-up; in the cluster's last 20 s of that run, the compilers took about 40% of its CPU time.
 
-**Later.** Eager compilation was most of the cause, and [now costs about a quarter](../cold-start.md).
+**Later.** Eager compilation was most of the cause, and [now costs about a quarter](../cold-start.md). One run after that, on a quiet machine, had 76%. Its generator fell 5 s behind, and with TLS that machine's warm peak was 450,000 ops/s against the script's 440,000.
 
 **Test.** `bin/reproduce restart-near-peak`, which is expected to fail. Its rate suits one machine, so it may pass on another. It uses CPUs 14 to 19 unless `SERVER_CPUS` and `GENERATOR_CPUS` are set.
