@@ -20,4 +20,19 @@ Connections take turns. A first-in, first-out queue in a lasting overload starts
 | 8, shared with Bazel | No refusal; the second build hits | The same |
 | 1 | 53,720 refusals; the second build misses | No refusal of 11,003 writes and 11,001 reads; the second build hits |
 
-The first row was a wrong guess at a reproduction: the fault needs a node that is slow relative to its client. Goodput in a lasting gRPC overload is not measured.
+The first row was a wrong guess at a reproduction: the fault needs a node that is slow relative to its client.
+
+## A lasting overload
+
+`bench overload surge --protocol grpc-stream --warmup 15 --window 4`, on a busy machine; one run each.
+
+| The client's backlog | Server CPUs | Offered ops/s | Peak | Goodput |
+|---|---|---|---|---|
+| grpc-java's queue for the 128 streams of a connection | 1 | 16,244 | 7,897 | **0** from the fifth second |
+| 1,024 operations for each client, and the rest wait or are shed as with HTTP | 2 | 31,223 | 22,597 | 21,443 (95%) |
+
+grpc-java's queue is first in, first out and has no limit, so in the end each call leaves it just before its deadline. The node does not see that wait, so it cannot
+tell, and `CallQueue`'s rule for late calls does not apply. Not tried: admitting all streams and refusing the excess, since a refusal also costs a call's setup and is retried. The docs tell clients to limit their calls.
+
+The second run offered only 1.4 times the peak, since the servers were still compiling when the first peak was measured. It missed the targets for recovery: the generator's own backlog took 5 s to drain.
+Both runs had few connections, so `CallQueue` itself held few calls. Its goodput with many connections is not measured: with 48 clients on one server CPU, the preload timed out.

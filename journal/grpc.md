@@ -27,7 +27,7 @@ thread when the first connection arrives, and the initializer of the node's clas
 
 HTTP moves a connection to a bulk loop for a large transfer. A multiplexed connection cannot move, so it must be on one kind of loop
 for good. On the request loops, one build's uploads would delay every small HTTP request. The cost of the bulk loops is that
-small gRPC calls have a low priority, and no cache of small blobs.
+small gRPC calls have a low priority.
 
 ## Memory
 
@@ -68,8 +68,8 @@ Microseconds of server CPU for each blob, as median and range:
 | Write 16 MiB | | 222,500 (206,700 to 247,500) | 205,000 (183,300 to 224,200) |
 | Read 16 MiB | | 50,800 (43,000 to 59,500) | 36,000 (33,000 to 45,500) |
 
-Batches won all 7 rounds of both operations. Large reads cost 1.4 times as much as over HTTP. They were not profiled; grpc-java's marshaller
-copies the content twice, where HTTP passes buffers on. Bazel uses only ByteStream for content.
+Batches won all 7 rounds of both operations. Large reads cost 1.4 times as much as over HTTP, before the changes in
+[grpc-data-path](grpc-data-path.md). Bazel uses only ByteStream for content.
 
 ## Bazel without a network
 
