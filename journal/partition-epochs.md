@@ -27,6 +27,9 @@ it adopts the epochs between. So all of these must raise the partition epoch:
 A member that becomes live raises nothing: it can only acknowledge at an epoch at which it is live. P9's minimum epoch is therefore compared with the replica's epoch, since a node's loss epoch can exceed its set's start.
 A quota is soft, but a replica that lags could refuse after the client has seen it lifted. So it catches up before any refusal.
 
+The partition epoch falls once, at the commit of version 4, from the map's epoch to the set's start. A write that had been refused as stale waited for a higher one, and so failed at its deadline: the first write of
+every client with a map of version 3. The simulator commits no version; a review found it (`UnrelatedEpochTest.writeIsRepeatedAfterTheCommitOfVersion4`).
+
 **Absence.** The proof is still evaluated on the map that the reader had when it asked, since a report in a later map may follow the answer. A lagging node's "absent" is a fact about its store: it would give
 the same after adopting the reader's map, if it stays registered. So it needs only the partition epoch and its incarnation. A node that is ahead may have released the partition or restarted, so its answer waits until
 the reader has that map, and counts if everything that the proof reads is equal. Sets, reports and incarnations only rise, so equal ends imply that no map between differs in them. The ledger read may return any epoch
