@@ -23,6 +23,16 @@ that knows no such position says that its tail proves nothing. Writes and existe
 
 **Test.** `SyncProbeTest.substituteFetchesABlobThatADuplicateWriteHasSaved`.
 
+**Two remainders**, found by a review and shown with directed node tests:
+
+- The second member could be one in maintenance, which pulls too. `CopyRule` takes such a set's blobs to be on both live members, so the blob was in no group. Now both must be able to acknowledge
+  (`substituteFetchesABlobThatOnlyAMemberInMaintenanceHadPulled`).
+- A substitute that could not pull from one peer reported no lag if it followed the other's tail, even one that began late or has no known start. Status then counted it for writes that it lacked.
+  It now lags (the two `substituteLagsWhile` tests), also beside a peer of 0.3.0 or one that has restarted, whose tails state no epoch.
+
+**Open.** If the first peer is dead instead of cut off, the substitute reports no lag, since a silent peer is no evidence. Status then counts it for a write that it had missed, and that the remaining tail omits.
+Admission does not. Lagging for every such tail would lower the count whenever one peer is dead and the other has ever restarted.
+
 **Rejected.**
 
 - A member that acknowledges a copy whose entry precedes one of its tail starts first appends a claim record, so that the tail lists it. That costs an fsync for such duplicates, only while a partition is unsettled. It must include the existence checks that complete a write, so a substitute would copy every checked blob.

@@ -99,7 +99,7 @@ public final class CopyRule {
 
     /**
      * Whether the tail that {@code sourceId} serves to {@code followerId}, which is catching up, lists all of the source's writes of
-     * {@code set}. It starts where the source's log ended when the follower began to catch up, or when the source restarted. A full
+     * {@code set}. It starts no later than where the source's log ended when the follower began to catch up, or when the source restarted. A full
      * holder began only when it missed a set, and so possibly after any set that has ended.
      */
     public static boolean hasCompleteTail(
@@ -148,7 +148,8 @@ public final class CopyRule {
         return map.hasVersion3Rules() && assignment.isDeferred(substituteId) && isCounted.test(substituteId);
     }
 
-    private static boolean canAcknowledge(ReplicaSet set, int nodeId) {
+    /** Whether the node is a member that has been live in {@code set}. */
+    public static boolean canAcknowledge(ReplicaSet set, int nodeId) {
         return set.contains(nodeId) && !set.hasMark(nodeId, ReplicaSet.Mark.NEVER_LIVE);
     }
 

@@ -301,6 +301,9 @@ final class LogPuller {
         }
         PartitionSync sync = source.owner;
         source.pageArrivalNanos = context.loop().readNanos();
+        if (source.isTail) {
+            source.tailEpoch = answer.tailEpochs().getOrDefault(sync.partition, source.tailEpoch);
+        }
         List<LogPage.Entry> lacking = fetcher.listLacking(page.entries());
         if (lacking.isEmpty()) {
             completePage(source, answer, page, true);

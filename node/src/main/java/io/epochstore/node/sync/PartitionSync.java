@@ -53,6 +53,9 @@ final class PartitionSync {
         /** The cursor of a tail. It is not stored, since it has passed blobs that the node does not hold. */
         LogPosition tailCursor = LogPosition.START;
 
+        /** The first epoch whose writes the peer has stated that the tail lists. */
+        long tailEpoch = TailStarts.Start.UNKNOWN_EPOCH;
+
         /** The position of a pull that runs ahead of the cursor, past a gap. */
         @Nullable
         LogPosition scanPosition;
@@ -245,8 +248,11 @@ final class PartitionSync {
                 .allMatch(set -> usableSources.stream().anyMatch(source -> listsMissedWrites(map, set, source)));
     }
 
-    /** A backfill does not, since it reaches those writes only at its end. */
+    /** A backfill does not, since it reaches those writes only at its end. Nor does a tail that began later than {@code set}. */
     private boolean listsMissedWrites(ClusterMap map, ReplicaSet set, Source source) {
+        if (source.isTail && source.tailEpoch > set.startEpoch()) {
+            return false;
+        }
         return source.runsBesideBackfill()
                 ? set.contains(source.nodeId) && CopyRule.hasCompleteTail(map, assignment, set, source.nodeId, selfId)
                 : !source.isBackfill() && CopyRule.listsMissedWrites(map, assignment, set, source.nodeId);

@@ -43,7 +43,7 @@ final class TailStarts {
     private Map<Follower, Start> starts = new HashMap<>();
     private long recordedEpoch;
 
-    /** By partition, the position up to which another member has held this node's log while both were in the current set. */
+    /** By partition, the position up to which another member has held this node's log while both were live in the current set. */
     private final Map<Integer, LogPosition> replicatedPositions = new HashMap<>();
 
     TailStarts(NodeContext context, AssignedPartitions assignedPartitions) {
@@ -75,7 +75,10 @@ final class TailStarts {
             return;
         }
         ReplicaSet current = view.getMap().getAssignment(partition).current();
-        if (current.contains(peerId) && epoch >= current.startEpoch()) {
+        // CopyRule takes a set's blobs to be on two members that can acknowledge.
+        if (CopyRule.canAcknowledge(current, peerId)
+                && CopyRule.canAcknowledge(current, view.getSelf().id())
+                && epoch >= current.startEpoch()) {
             replicatedPositions.merge(partition, position, BinaryOperator.maxBy(POSITION_ORDER));
         }
     }

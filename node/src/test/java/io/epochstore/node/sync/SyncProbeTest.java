@@ -14,6 +14,8 @@ import io.epochstore.core.message.SyncRequest.SyncPartitions;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SyncProbeTest extends SyncTestBase {
     @Test
@@ -119,6 +121,72 @@ class SyncProbeTest extends SyncTestBase {
         assertThat(syncPartition(3)).containsExactly(PARTITION);
         assertThat(holds(3, DIGEST)).isTrue();
         assertThat(oldDigests).noneMatch(digest -> holds(3, digest));
+    }
+
+    /** The set's blobs count on both live members, so a copy on the third does not make the blob one of them. */
+    @Test
+    void substituteFetchesABlobThatOnlyAMemberInMaintenanceHadPulled() {
+        changeNode(0, node -> node.withState(NodeState.MAINTENANCE, ledger.getEpoch() + 1));
+        ReplicaSet oldSet = ReplicaSet.create(List.of(0, 1, 2), ledger.getEpoch() + 1, 0)
+                .withMark(0, ReplicaSet.Mark.NEVER_LIVE, true);
+        publish(new Assignment(oldSet, List.of(), listSynced(0, 1, 2), List.of(), firstEpoch));
+        runSeconds(5);
+        network.partition(List.of(getEndpoint(2)), List.of(getEndpoint(0), getEndpoint(1), getEndpoint(3)));
+        assertThat(call(1, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+        runSeconds(5);
+        assertThat(holds(0, DIGEST)).isTrue();
+        long epoch = ledger.getEpoch() + 1;
+        publish(new Assignment(
+                ReplicaSet.create(List.of(3, 1, 2), epoch, 0),
+                List.of(oldSet.withEndEpoch(epoch)),
+                listSynced(0, 1, 2),
+                List.of(3),
+                firstEpoch));
+        network.partition(List.of(getEndpoint(0)), List.of(getEndpoint(3)));
+        for (int nodeId : List.of(1, 2)) {
+            assertThat(call(nodeId, new Put(epoch, DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+        }
+
+        assertThat(syncPartition(3)).containsExactly(PARTITION);
+        assertThat(holds(3, DIGEST)).isTrue();
+    }
+
+    @Test
+    void substituteLagsWhileItsOnlyReachableTailBeganLate() throws IOException {
+        Assignment assignment = addSubstituteBesideBackfill();
+        List<Digest> digests = appendBlobs(1, 100, 2, 3);
+        runSeconds(3);
+        publish(new Assignment(
+                assignment.current(), assignment.previous(), listSynced(0, 1, 2, 3), List.of(4), firstEpoch));
+        runSeconds(30);
+
+        assertThat(holds(4, digests.getFirst())).isFalse();
+        assertThat(getHeartbeat(4).laggingPartitions()).contains(PARTITION);
+
+        network.healPartitions();
+        waitUntil(() -> getHeartbeat(4).laggingPartitions().isEmpty() && holds(4, digests.getFirst()));
+    }
+
+    /** Node 1 has restarted, and no peer has pulled from it since, so it cannot tell which of its blobs another member holds. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void substituteLagsWhileItsOnlyReachableTailHasNoKnownStart(boolean isStartKnown) throws IOException {
+        appendBlobs(1, 100, 0, 1, 2);
+        runSeconds(5);
+        network.partition(List.of(getEndpoint(0), getEndpoint(2)), List.of(getEndpoint(1), getEndpoint(3)));
+        if (!isStartKnown) {
+            restartNode(1);
+            waitUntil(() -> nodes.get(1).getReportedEpoch() > firstEpoch);
+        }
+        assertThat(call(1, new Put(ledger.getEpoch(), DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+        long epoch = replaceNode0WithNode3(List.of(3));
+        for (int nodeId : List.of(1, 2)) {
+            assertThat(call(nodeId, new Put(epoch, DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
+        }
+        runSeconds(30);
+
+        assertThat(holds(3, DIGEST)).isEqualTo(isStartKnown);
+        assertThat(getHeartbeat(3).laggingPartitions().contains(PARTITION)).isNotEqualTo(isStartKnown);
     }
 
     @Test
