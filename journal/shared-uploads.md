@@ -22,6 +22,9 @@ the skipped chunks. The flag also keeps the state of a failed attempt in the cli
 An upload that opens after another has committed is told that all is staged, and its commit verifies that copy. `UploadWindow.isShared` tells a gateway that no replica has seen all of its client's bytes, so that
 it hashes them itself.
 
+**Only uploads to one namespace share a file.** At first all did. A gateway commits before it hashes, so wrong content that had skipped another namespace's right chunks was refused with `DIGEST_MISMATCH`,
+and yet left a claim, which kept the blob and counted toward the quota. Refusing the commit of a file with other contributors would instead have made any two concurrent gateway uploads start again.
+
 ## Effect
 
 `SharedUploadTest` starts 30 uploads of 20 MiB, 5 ms apart, on simulated time. A replica never has more than one file, and receives under half of the 600 chunks. Uploads that run level with the first still send their chunks.

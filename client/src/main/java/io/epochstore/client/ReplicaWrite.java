@@ -65,7 +65,7 @@ final class ReplicaWrite extends WriteSequence {
         super(operation.context, operation.digest, operation.source);
         this.operation = operation;
         this.peer = peer;
-        permitSharedUpload();
+        permitSharedUpload(operation.namespaceId);
         if (size <= Limits.CHUNK_BYTES
                 && !operation.target.isRenewal()
                 && operation.context.duplicatePredictor.expectsNewBlob()) {

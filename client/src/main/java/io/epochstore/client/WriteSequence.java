@@ -29,6 +29,7 @@ abstract class WriteSequence {
     private final BlobSource source;
     private boolean needsContent;
     private boolean mayShareUpload;
+    private long sharingNamespaceId;
     private long uploadId;
     private @Nullable StagedUpload upload;
 
@@ -65,12 +66,13 @@ abstract class WriteSequence {
     abstract void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed);
 
     /** Permits sharing until that has failed once. See {@link BlobRequest.OpenUpload#mayShare}. */
-    final void permitSharedUpload() {
+    final void permitSharedUpload(long namespaceId) {
         mayShareUpload = true;
+        sharingNamespaceId = namespaceId;
     }
 
     final BlobRequest.OpenUpload createOpenRequest() {
-        return new BlobRequest.OpenUpload(uploadId, digest, size, mayShareUpload);
+        return new BlobRequest.OpenUpload(uploadId, digest, size, mayShareUpload, sharingNamespaceId);
     }
 
     /** Omits the first commit. */

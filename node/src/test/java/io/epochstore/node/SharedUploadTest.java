@@ -6,6 +6,7 @@ import io.epochstore.client.ClientConfig;
 import io.epochstore.client.Failed;
 import io.epochstore.client.ProtocolClient;
 import io.epochstore.client.PutResult;
+import io.epochstore.core.Claim;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.message.BlobRequest.OpenUpload;
@@ -75,7 +76,7 @@ class SharedUploadTest extends NodeTestBase {
         assertThat(results).hasOnlyElementsOfType(PutResult.Saved.class);
         assertThat(Duration.ofNanos(scheduler.readNanos() - startNanos)).isLessThan(Duration.ofMillis(500));
         assertThat(chunkCountAtNode0).isEqualTo(CHUNK_COUNT);
-        assertThat(call(0, new OpenUpload(STALLED_UPLOAD_ID, digest, content.length, true)))
+        assertThat(call(0, new OpenUpload(STALLED_UPLOAD_ID, digest, content.length, true, Claim.DEFAULT_NAMESPACE_ID)))
                 .isEqualTo(new UploadWindow(content.length, content.length, true));
         assertStoredIntact();
     }
@@ -122,7 +123,7 @@ class SharedUploadTest extends NodeTestBase {
 
     private void stageAndStall(byte[] source, int chunkCount) {
         for (int nodeId = 0; nodeId < 3; nodeId++) {
-            call(nodeId, new OpenUpload(STALLED_UPLOAD_ID, digest, source.length, true));
+            call(nodeId, new OpenUpload(STALLED_UPLOAD_ID, digest, source.length, true, Claim.DEFAULT_NAMESPACE_ID));
             for (int offset = 0; offset < chunkCount * Limits.CHUNK_BYTES; offset += Limits.CHUNK_BYTES) {
                 byte[] chunk = Arrays.copyOfRange(source, offset, offset + Limits.CHUNK_BYTES);
                 assertThat(call(nodeId, new StageChunk(STALLED_UPLOAD_ID, digest, source.length, offset, chunk)))

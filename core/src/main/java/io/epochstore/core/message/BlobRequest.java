@@ -320,17 +320,20 @@ public sealed interface BlobRequest extends Request {
      * @param uploadId random and not 0
      * @param mayShare whether chunks of the blob from other uploads, or a copy that the node has by now, may count as staged. If the
      *     whole then differs from the digest, a request fails with {@code CONTENT_NEEDED}, and the client starts again without sharing
+     * @param sharingNamespaceId the namespace of the later commit. Only its uploads share a file, or wrong content could gain a claim
+     *     from the chunks of another namespace
      */
     @Tag(19)
     record OpenUpload(
             long uploadId,
             Digest digest,
             long size,
-            @Since(4) boolean mayShare) implements Write {
+            @Since(4) boolean mayShare,
+            @Since(4) long sharingNamespaceId) implements Write {
         public static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
         public OpenUpload(long uploadId, Digest digest, long size) {
-            this(uploadId, digest, size, false);
+            this(uploadId, digest, size, false, Claim.DEFAULT_NAMESPACE_ID);
         }
     }
 

@@ -1,26 +1,31 @@
 package io.epochstore.node.replica;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.WriteResult;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Lets the concurrent uploads of one blob fill one file. Each chunk comes from whichever has it first, so none waits for another. See {@code
+ * Lets the concurrent uploads of one blob to one namespace fill one file. Each chunk comes from whichever has it first, so none waits for another. See {@code
  * journal/shared-uploads.md}.
  */
 final class SharedUploads {
+    private record Key(Digest digest, long namespaceId) {}
+
     /** One file, and the uploads that use it. Upload IDs are never 0. */
     final class Staging {
         final ChunkedUpload upload;
+        private final Key key;
         private int userCount;
         private long contributorId;
         private boolean hasSeveralContributors;
         private boolean isCommitted;
 
-        private Staging(Digest digest, long size) {
-            upload = new ChunkedUpload(store, digest, size);
+        private Staging(Key key, long size) {
+            this.key = key;
+            upload = new ChunkedUpload(store, key.digest, size);
         }
 
         /** Called before a chunk of {@code uploadId} is added. */
@@ -38,7 +43,7 @@ final class SharedUploads {
 
         /** Returns true to the one user that may commit the file. The others then find a stored copy. */
         boolean tryStartCommit() {
-            joinableStagings.remove(upload.getDigest(), this);
+            joinableStagings.remove(key, this);
             boolean isFirst = !isCommitted;
             isCommitted = true;
             return isFirst;
@@ -47,26 +52,29 @@ final class SharedUploads {
         /** The last user deletes a file that is not committed. */
         void removeUser() {
             if (--userCount == 0 && !isCommitted) {
-                joinableStagings.remove(upload.getDigest(), this);
+                joinableStagings.remove(key, this);
                 upload.abort();
             }
         }
     }
 
     private final BlobStore store;
-    private final Map<Digest, Staging> joinableStagings = new HashMap<>();
+    private final Map<Key, Staging> joinableStagings = new HashMap<>();
 
     SharedUploads(BlobStore store) {
         this.store = store;
     }
 
     /** Returns a staging with one more user. */
-    Staging openStaging(Digest digest, long size, boolean mayShare) {
-        Staging staging = mayShare ? joinableStagings.get(digest) : null;
-        if (staging == null || staging.upload.getSize() != size || staging.upload.getStatus() != WriteResult.OK) {
-            staging = new Staging(digest, size);
-            if (mayShare) {
-                joinableStagings.put(digest, staging);
+    Staging openStaging(BlobRequest.OpenUpload request) {
+        var key = new Key(request.digest(), request.sharingNamespaceId());
+        Staging staging = request.mayShare() ? joinableStagings.get(key) : null;
+        if (staging == null
+                || staging.upload.getSize() != request.size()
+                || staging.upload.getStatus() != WriteResult.OK) {
+            staging = new Staging(key, request.size());
+            if (request.mayShare()) {
+                joinableStagings.put(key, staging);
             }
         }
         staging.userCount++;

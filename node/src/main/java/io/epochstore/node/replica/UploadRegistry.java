@@ -51,7 +51,7 @@ public final class UploadRegistry {
 
         Entry(BlobRequest.OpenUpload request) {
             uploadId = request.uploadId();
-            staging = sharedUploads.openStaging(request.digest(), request.size(), request.mayShare());
+            staging = sharedUploads.openStaging(request);
             upload = staging.upload;
             grant = new UploadGrant(upload, budget, () -> answerGrant(this));
         }

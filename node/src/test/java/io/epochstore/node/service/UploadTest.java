@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.Failed;
 import io.epochstore.client.PutResult;
+import io.epochstore.core.Claim;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.BlobRequest.OpenUpload;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
@@ -238,13 +240,27 @@ class UploadTest extends ServiceTestBase {
     void verifiesContentThatSharesAnotherUpload() {
         byte[] content = createContent(BLOB_BYTES);
         Digest digest = Digest.compute(content);
-        for (int nodeId = 0; nodeId < 3; nodeId++) {
-            call(nodeId, new OpenUpload(7, digest, BLOB_BYTES, true));
-            call(nodeId, new StageChunk(7, digest, BLOB_BYTES, 0, Arrays.copyOf(content, Limits.CHUNK_BYTES)));
-        }
+        stageFirstChunk(digest, content);
         content[0]++;
 
         assertFails(startUpload(new UploadRequest(digest, BLOB_BYTES, null), content), ErrorCode.DIGEST_MISMATCH);
+    }
+
+    @Test
+    void wrongContentGainsNoClaimFromAnotherNamespacesUpload() {
+        var namespace = Namespace.createPermanent(ledger.getEpoch() + 1, "show");
+        ledger.publishNamespace(namespace);
+        namespaces = ledger.getMap().namespaces();
+        scheduler.runFor(Duration.ofSeconds(1));
+        byte[] content = createContent(BLOB_BYTES);
+        Digest digest = Digest.compute(content);
+        stageFirstChunk(digest, content);
+        content[0]++;
+        service = service.withNamespace(namespace.name());
+
+        assertFails(startUpload(new UploadRequest(digest, BLOB_BYTES, null), content), ErrorCode.DIGEST_MISMATCH);
+
+        assertThat(stores).allMatch(store -> store.findClaim(digest, namespace.id()) == null);
     }
 
     @Test
@@ -305,6 +321,14 @@ class UploadTest extends ServiceTestBase {
         service.queryRetryDelay(List.of(digest), delay -> delays.add(Optional.ofNullable(delay)));
         waitUntil(() -> !delays.isEmpty());
         return delays.getFirst();
+    }
+
+    /** Begins a shared upload in {@code default} on each replica. */
+    private void stageFirstChunk(Digest digest, byte[] content) {
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            call(nodeId, new OpenUpload(7, digest, BLOB_BYTES, true, Claim.DEFAULT_NAMESPACE_ID));
+            call(nodeId, new StageChunk(7, digest, BLOB_BYTES, 0, Arrays.copyOf(content, Limits.CHUNK_BYTES)));
+        }
     }
 
     private TestWriter startPut(byte[] content) {
