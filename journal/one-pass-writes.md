@@ -29,6 +29,9 @@ there (`ContentPreparer`). The loop sees the frame once. The commit thread passe
 - **Admission** comes after the reception, so 32 permits bound these frames. A sender that needs over 250 ms loses its permit, and a connection gets none while memory is scarce or after a refusal. Such frames take the old path, on which the worker now computes the tag too.
 - **The gateway** hashes only if no replica has verified the bytes, or if it spools. Its own replica gets its buffer without a socket. The spool stays for blobs above 32 MiB, since a client cannot rewind when a replica is replaced.
 
+**Only verified content may claim another namespace's copy.** A source was at first trusted whenever the gateway was hashing. But a spooled or detachable upload streams before its hash is known, so its first `Commit`
+claimed the stored copy, and the claim outlasted the `DIGEST_MISMATCH`. Such an upload now sends its content to the replicas, as a smaller one does. A duplicate within one namespace still sends none.
+
 `Put` gained a component after its payload meanwhile. That would have defeated the alignment, and the rebuilt request would silently have lost the component. Two tests now pin both.
 
 ## Result

@@ -253,7 +253,9 @@ public final class Upload {
     }
 
     private void startWrite(Digest digest, long size, Runnable onClosed) {
-        var newSource = new UploadSource(buffer, size, buffer.isHashing(), onClosed);
+        // A write that starts while content still arrives precedes the hash's result.
+        boolean isVerified = state == State.SAVING && buffer.isHashing();
+        var newSource = new UploadSource(buffer, size, isVerified, onClosed);
         source = newSource;
         service.startWrite(request, digest, newSource, result -> {
             if (newSource.equals(source)) {

@@ -248,19 +248,32 @@ class UploadTest extends ServiceTestBase {
 
     @Test
     void wrongContentGainsNoClaimFromAnotherNamespacesUpload() {
-        var namespace = Namespace.createPermanent(ledger.getEpoch() + 1, "show");
-        ledger.publishNamespace(namespace);
-        namespaces = ledger.getMap().namespaces();
-        scheduler.runFor(Duration.ofSeconds(1));
         byte[] content = createContent(BLOB_BYTES);
         Digest digest = Digest.compute(content);
         stageFirstChunk(digest, content);
         content[0]++;
-        service = service.withNamespace(namespace.name());
+        Namespace namespace = switchToNewNamespace();
 
         assertFails(startUpload(new UploadRequest(digest, BLOB_BYTES, null), content), ErrorCode.DIGEST_MISMATCH);
 
         assertThat(stores).allMatch(store -> store.findClaim(digest, namespace.id()) == null);
+    }
+
+    /** The largest size is spooled, and so streams while it is hashed. */
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 2 << 20, BLOB_BYTES, 2 * BLOB_BYTES})
+    void onlyRightContentClaimsAnotherNamespacesBlob(int size) {
+        byte[] content = createContent(size);
+        Digest digest = saveBlob(content).digest();
+        Namespace namespace = switchToNewNamespace();
+
+        assertFails(startUpload(new UploadRequest(digest, size, null), createContent(size)), ErrorCode.DIGEST_MISMATCH);
+        assertThat(stores).allMatch(store -> store.findClaim(digest, namespace.id()) == null);
+
+        assertSaves(startPut(content));
+        assertThat(stores)
+                .filteredOn(store -> store.findClaim(digest, namespace.id()) != null)
+                .hasSizeGreaterThanOrEqualTo(2);
     }
 
     @Test
@@ -321,6 +334,15 @@ class UploadTest extends ServiceTestBase {
         service.queryRetryDelay(List.of(digest), delay -> delays.add(Optional.ofNullable(delay)));
         waitUntil(() -> !delays.isEmpty());
         return delays.getFirst();
+    }
+
+    private Namespace switchToNewNamespace() {
+        var namespace = Namespace.createPermanent(ledger.getEpoch() + 1, "show");
+        ledger.publishNamespace(namespace);
+        namespaces = ledger.getMap().namespaces();
+        scheduler.runFor(Duration.ofSeconds(1));
+        service = service.withNamespace(namespace.name());
+        return namespace;
     }
 
     /** Begins a shared upload in {@code default} on each replica. */
