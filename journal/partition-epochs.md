@@ -33,7 +33,8 @@ every client with a map of version 3. The simulator commits no version; a review
 **Absence.** The proof is still evaluated on the map that the reader had when it asked, since a report in a later map may follow the answer. A lagging node's "absent" is a fact about its store: it would give
 the same after adopting the reader's map, if it stays registered. So it needs only the partition epoch and its incarnation. A node that is ahead may have released the partition or restarted, so its answer waits until
 the reader has that map, and counts if everything that the proof reads is equal. Sets, reports and incarnations only rise, so equal ends imply that no map between differs in them. The ledger read may return any epoch
-from the reader's map to the newest equal one, but none below: that keeps a false map with a high epoch from proving anything.
+from the reader's map to the newest equal one, but none below: that keeps a false map with a high epoch from proving anything by itself. By reading, one that the reader adopts
+in mid-operation can still extend an older map's range. That is no more than a false map of the ledger's own epoch can do.
 
 **The obvious wider rule is wrong.** It compares only the current set, and an earlier version of the model of P1 to P10 had passed it. With second processes and declared losses, 4 million random walks gave two counterexamples:
 

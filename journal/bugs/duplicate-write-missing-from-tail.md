@@ -31,7 +31,7 @@ that knows no such position says that its tail proves nothing. Writes and existe
   It now lags (the two `substituteLagsWhile` tests), also beside a peer of 0.3.0 or one that has restarted, whose tails state no epoch.
 
 **Open.** If the first peer is dead instead of cut off, the substitute reports no lag, since a silent peer is no evidence. Status then counts it for a write that it had missed, and that the remaining tail omits.
-Admission does not. Lagging for every such tail would lower the count whenever one peer is dead and the other has ever restarted.
+Admission does not. A node test showed the missing lag, with the previous set's other members stopped too, since their tails would list the blob. Lagging for every such tail would lower the count whenever one peer is dead and the other has ever restarted.
 
 **Rejected.**
 
