@@ -13,6 +13,8 @@ import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The records in pages that a start could not read return without a restart, unless they were removed meanwhile. */
 final class RescanTest {
@@ -205,6 +207,26 @@ final class RescanTest {
         clearFaultsAndAwaitRescan();
 
         assertRestored(OTHER);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void doesNotRestorePurgedBlob(boolean hasReadableClaim) {
+        if (hasReadableClaim) {
+            restartWithMissingCopy();
+        } else {
+            restartWithUnreadablePage(blob);
+        }
+        fixture.raiseCutoffs(StoreFixture.createPurge(blob.digest(), 100));
+
+        clearFaultsAndAwaitRescan();
+
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.ABSENT);
+        assertThat(fixture.isReadable(blob)).isFalse();
+        fixture.restart();
+        assertThat(fixture.getCopyState(blob)).isEqualTo(CopyState.ABSENT);
+        fixture.runForSeconds(60);
+        assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
     }
 
     @Test
