@@ -66,3 +66,12 @@ which the checker accepts by the record's sequence. It had read 0 from the heade
 
 `REPAIR` at c23daf52, and before its changes to tails. Of six nodes, two are absent and two full. A blob of 137 bytes stays on one live node. The substitute has 1,628 bytes free, lacks 1,453 bytes of the partition's
 content, and is not backfilled. No live node has synced, so the planner uses the partition's highest size ever. Using the live nodes' sizes instead did not make the seed pass, and was dropped. The cause is not known.
+
+## Seed 14001442: a copy larger than every node's free space
+
+`REPAIR` at e43e7684 demanded a second copy of a blob of 1,049,576 bytes, while the two serving nodes that were not full had 1,038,846 and 1,038,634 bytes free. The audit had asked only for one free byte. It now asks for the blob's size.
+
+## Seed 12602249: a holder that the reader learns is retired
+
+`READABLE` failed once, on a commit that was later rebased. A client began a read with a map in which the only reachable holder was up, learned during the read that it was retired, and answered "unavailable".
+The checker exempts a retired holder only by the map at the read's start. Nothing was changed, and it is not settled whether the client should still ask that holder.

@@ -1,6 +1,5 @@
 package io.epochstore.core;
 
-import io.epochstore.core.message.DeferredRead;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A payload that is passed to a method or a callback, also inside a message, is borrowed until that call returns. Whoever
  * needs it for longer calls {@link #retain}, and later {@link #release} on the same object. Whoever allocates one releases it.
  *
- * <p>Large content is in pooled buffers, a {@link FileRange} or a {@link DeferredRead}. Small content is in an array, for which one copy costs
+ * <p>Large content is in pooled buffers, a {@link FileRange} or {@link DeferredContent}. Small content is in an array, for which one copy costs
  * less than a reference count, so that both calls do nothing.
  */
 public final class Payload {
@@ -43,7 +42,7 @@ public final class Payload {
 
     private @Nullable FileRange range;
     private @Nullable SealedRange sealedRange;
-    private @Nullable DeferredRead deferredRead;
+    private @Nullable DeferredContent deferredContent;
 
     /** Not null if the content is not in memory. */
     private @Nullable ReferenceCounted fileReferences;
@@ -57,11 +56,11 @@ public final class Payload {
         length = range.length();
     }
 
-    /** Creates the payload of an answer that its transport must replace with the result of {@code deferredRead}. */
-    public Payload(DeferredRead deferredRead) {
-        this.deferredRead = deferredRead;
-        fileReferences = deferredRead.getReferences();
-        length = deferredRead.getLength();
+    /** Creates the payload of an answer that its transport must replace once it has read {@code deferredContent}. */
+    public Payload(DeferredContent deferredContent) {
+        this.deferredContent = deferredContent;
+        fileReferences = deferredContent.getReferences();
+        length = deferredContent.getLength();
     }
 
     public Payload(byte[] array) {
@@ -100,8 +99,8 @@ public final class Payload {
         return sealedRange;
     }
 
-    public @Nullable DeferredRead findDeferredRead() {
-        return deferredRead;
+    public @Nullable DeferredContent findDeferredContent() {
+        return deferredContent;
     }
 
     /** Returns this content with {@code newSummary}. The two payloads share their references. */

@@ -273,8 +273,7 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
 
     @Override
     public void sendResponse(long requestId, Response response) {
-        DeferredRead read =
-                response instanceof Response.Content content ? content.payload().findDeferredRead() : null;
+        DeferredRead read = DeferredRead.findRead(response);
         if (read != null) {
             Runnable repetition = () -> read.repeatRead(answer -> sendResponse(requestId, answer));
             writeDeferredFrame(new DeferredFrame(requestId, responseCodec, read, () -> loop.execute(repetition)));

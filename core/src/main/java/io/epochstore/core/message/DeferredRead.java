@@ -1,6 +1,6 @@
 package io.epochstore.core.message;
 
-import io.netty.util.ReferenceCounted;
+import io.epochstore.core.DeferredContent;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -8,11 +8,14 @@ import org.jspecify.annotations.Nullable;
  * The rest of a read whose bytes are in the page cache. The thread that sends them completes it when its socket has room, so they
  * are read, verified and encrypted in one pass. See {@code journal/one-pass-reads.md}.
  */
-public interface DeferredRead {
-    int getLength();
-
-    /** Returns the references that keep the file open. */
-    ReferenceCounted getReferences();
+public interface DeferredRead extends DeferredContent {
+    /** Returns the read that {@code response} still needs, or null. */
+    static @Nullable DeferredRead findRead(Response response) {
+        return response instanceof Response.Content content
+                        && content.payload().findDeferredContent() instanceof DeferredRead read
+                ? read
+                : null;
+    }
 
     /**
      * Returns the answer, whose payload the caller releases, or null if the bytes have left the page cache or fail their

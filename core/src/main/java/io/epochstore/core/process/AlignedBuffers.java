@@ -73,7 +73,10 @@ public final class AlignedBuffers {
         /** One bit for each unit. */
         long usedUnits;
 
+        /** When a check last found that a buffer had been released since the previous one. */
         long releaseNanos;
+
+        boolean hasNewRelease;
         boolean isResident;
     }
 
@@ -141,6 +144,10 @@ public final class AlignedBuffers {
     /** Returns the pages of one slab that has been idle for a while to the operating system. Returns false if there is none. */
     public synchronized boolean discardIdleSlab(long nowNanos) {
         for (Slab slab : slabs) {
+            if (slab.hasNewRelease) {
+                slab.hasNewRelease = false;
+                slab.releaseNanos = nowNanos;
+            }
             if (slab.isResident && slab.usedUnits == 0 && nowNanos - slab.releaseNanos >= IDLE_TIMEOUT_NANOS) {
                 slab.isResident = false;
                 adviseKernel(slab.memory, MADV_DONTNEED);
@@ -152,7 +159,7 @@ public final class AlignedBuffers {
 
     private synchronized void releaseUnits(Slab slab, long units) {
         slab.usedUnits &= ~units;
-        slab.releaseNanos = System.nanoTime();
+        slab.hasNewRelease = true;
     }
 
     /** An arena would touch the memory, and so get small pages. */

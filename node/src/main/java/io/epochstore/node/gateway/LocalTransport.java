@@ -117,9 +117,7 @@ final class LocalTransport implements Transport {
 
         /** Runs a deferred read here, since this thread also encrypts and sends its bytes. */
         private void completeResponse(Response response) {
-            DeferredRead read = response instanceof Response.Content content
-                    ? content.payload().findDeferredRead()
-                    : null;
+            DeferredRead read = DeferredRead.findRead(response);
             if (read == null) {
                 timer.cancel();
                 deliverResponse(response);

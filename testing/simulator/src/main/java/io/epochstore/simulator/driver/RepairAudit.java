@@ -87,7 +87,7 @@ public final class RepairAudit {
         boolean hasTarget = servingNodes.stream()
                 .anyMatch(node -> !holders.contains(node)
                         && node.state() == NodeState.ACTIVE
-                        && hasSpace(node)
+                        && hasSpace(node, digest)
                         && (requiresOversizedBackfill || !needsOversizedBackfill(blob, holders, node))
                         && (canReplaceMember(partition)
                                 || map.getAssignment(partition).current().contains(node.id())));
@@ -187,8 +187,8 @@ public final class RepairAudit {
         return machine.isRunning() && isReachable.test(machine) && !cluster.isRetired(machine);
     }
 
-    private boolean hasSpace(NodeInfo node) {
-        return getFreeBytes(node) > 0;
+    private boolean hasSpace(NodeInfo node, Digest digest) {
+        return getFreeBytes(node) >= Math.max(1, cluster.environment.getContent(digest).length);
     }
 
     private long getFreeBytes(NodeInfo node) {
