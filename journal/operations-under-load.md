@@ -15,7 +15,7 @@ peer had to answer within the same second, report no lag, and not be catching up
 | **Collect the evidence over several seconds** | Chosen. The rule was already "has answered since the request arrived", and the state machine is unchanged |
 
 The leader pings again while a node's last heartbeat is under 5 s old, pings nodes that join meanwhile, and starts the syncs without waiting for the last ping. A node that has just pulled a cover holds every saved
-blob, so its lag does not exclude it; its damage does. A set that began after the request needs no proof. A request that is unsafe even in the best case is refused as early as before. The limit of 9 s is set by the 12 s of a forwarded change.
+blob, so its lag does not exclude it; its damage does. Exempting the sets that began after the request was [unsafe](bugs/absorbed-set-admits-maintenance.md). A request that is unsafe even in the best case is refused as early as before. The limit of 9 s is set by the 12 s of a forwarded change.
 
 The first version gave up when the best case was unsafe, and the maintenance below was still refused 6 times. After a home has returned, its substitute's writes count on one node less until it reports, and some partition was always in that
 state. The leader now waits for such reports too.

@@ -77,7 +77,6 @@ final class AdmissionProbe {
     private final OperationRequest request;
     private final Consumer<Command> callback;
     private final long startNanos;
-    private final long startEpoch;
     private final NavigableMap<Integer, Long> responders = new TreeMap<>();
     private final Map<Integer, Set<Integer>> requestedPartitionsByNodeId = new TreeMap<>();
     private final Map<Integer, Set<Integer>> syncedPartitionsByNodeId = new TreeMap<>();
@@ -109,7 +108,6 @@ final class AdmissionProbe {
         this.request = request;
         this.callback = callback;
         this.startNanos = loop.readNanos();
-        this.startEpoch = ledger.getMap().epoch();
     }
 
     void probeNodes() {
@@ -315,7 +313,10 @@ final class AdmissionProbe {
                         syncedPartitionsByNodeId.getOrDefault(nodeId, Set.of()).contains(partition));
         NavigableMap<Integer, List<Integer>> syncedPartitions = new TreeMap<>();
         syncedPartitionsByNodeId.forEach((nodeId, partitions) -> syncedPartitions.put(nodeId, List.copyOf(partitions)));
-        return evidence.withSync(new AdmissionEvidence.SyncResult(startEpoch, syncedPartitions));
+        // The epoch of the request would not do: a later set can absorb an earlier one with the same members, and its
+        // writes.
+        return evidence.withSync(
+                new AdmissionEvidence.SyncResult(ledger.getMap().epoch(), syncedPartitions));
     }
 
     /** Returns the evidence if every pending ping were answered, and every lagging node synced. */

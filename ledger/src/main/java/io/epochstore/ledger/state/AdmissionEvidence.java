@@ -39,7 +39,7 @@ public record AdmissionEvidence(
     /**
      * The nodes that have fetched, since the request arrived, every write that they had missed.
      *
-     * @param epoch the newest when the request arrived
+     * @param epoch the newest when the leader evaluated the evidence
      * @param partitionsByNodeId each in ascending order
      */
     public record SyncResult(long epoch, NavigableMap<Integer, List<Integer>> partitionsByNodeId) {}
@@ -58,7 +58,7 @@ public record AdmissionEvidence(
                 || Collections.binarySearch(sync.partitionsByNodeId().getOrDefault(nodeId, List.of()), partition) >= 0;
     }
 
-    /** Whether {@code set} needs proof. One that began later has no write from before the request. */
+    /** Whether {@code set} needs proof. One that began after the leader's last look does not. */
     boolean isProbed(ReplicaSet set) {
         return sync != null && set.startEpoch() <= sync.epoch();
     }

@@ -143,9 +143,12 @@ public final class RemovalAdmission {
                                 < SafetyCheck.MIN_LIVE_COPIES);
     }
 
+    /** A declared loss ends when the node returns, which it can do while it is in maintenance. */
     private boolean hasFormerHolder(int partition) {
+        boolean mayReturn = type == OperationType.MAINTENANCE && map.hasVersion4Rules();
         return map.getAssignment(partition).formerHolderIds().stream()
-                .anyMatch(id -> nodeIds.contains(id) && !map.getNode(id).isLossDeclared());
+                .anyMatch(id ->
+                        nodeIds.contains(id) && (mayReturn || !map.getNode(id).isLossDeclared()));
     }
 
     /** Responding nodes that drain or retire keep serving until their blobs are elsewhere. */

@@ -113,6 +113,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
             this.storeId = storeId;
         }
 
+        long syncDelayNanos;
+
         void setRunning(boolean isRunning) {
             reachesLedger = isRunning;
             isReachable = isRunning;
@@ -227,7 +229,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         } else if (response instanceof Response.Pong pong && request instanceof SyncRequest.SyncPartitions sync) {
             Response result = new Response.Inventory(
                     pong.epoch(), node.storeId, node.canFetchMissedWrites ? sync.partitions() : List.of(), null, false);
-            loop.execute(() -> handler.accept(result));
+            loop.schedule(node.syncDelayNanos, () -> handler.accept(result));
         } else {
             loop.schedule(response.equals(TIMEOUT) ? timeoutNanos : 0, () -> handler.accept(response));
         }

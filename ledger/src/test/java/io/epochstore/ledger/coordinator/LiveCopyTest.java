@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import static io.epochstore.core.map.OperationType.DECLARE_LOSS;
 import static io.epochstore.core.map.OperationType.DRAIN;
 import static io.epochstore.core.map.OperationType.MAINTENANCE;
 import static io.epochstore.core.map.OperationType.RESUME;
@@ -17,6 +18,7 @@ import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -123,6 +125,41 @@ class LiveCopyTest {
 
         assertThat(fixture.getCheck("NODE_DOWN").request()).isNull();
         assertThat(listBlockedPartitions(RETIRE, names.get(0))).contains(0);
+    }
+
+    @Test
+    void setThatAbsorbsAnEarlierOneDuringTheProbeNeedsProof() {
+        fixture = new CoordinatorFixture(3, 3);
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fixture.nodes.get("node-3").canFetchMissedWrites = false;
+        fixture.nodes.get("node-3").syncDelayNanos = TimeUnit.SECONDS.toNanos(4);
+        long requestEpoch = fixture.getState().getEpoch();
+        for (int seconds : List.of(1, 2)) {
+            fixture.loop.schedule(TimeUnit.SECONDS.toNanos(seconds), () -> fixture.restartNode("node-1"));
+        }
+
+        assertThat(submitOperation(MAINTENANCE, "node-1").state()).isEqualTo(OperationState.REFUSED);
+        assertThat(getAssignment().previous()).allMatch(set -> set.startEpoch() > requestEpoch);
+    }
+
+    @Test
+    void maintenanceOfADeclaredFormerHolderProbesThePartitionsThatItHasLeft() {
+        fixture = new CoordinatorFixture(60, 6);
+        fixture.nodes.values().forEach(node -> node.canRelease = false);
+        List<String> names = listMemberNames();
+        fixture.runOperation(MAINTENANCE, names.getFirst());
+        String substitute = listMemberNames().getFirst();
+        fixture.runOperation(RESUME, names.getFirst());
+        fixture.killNodes(substitute);
+        submitOperation(DECLARE_LOSS, substitute);
+        fixture.runSeconds(20);
+        assertThat(fixture.getState().map().findNode(substitute).isLossDeclared())
+                .isTrue();
+        assertThat(listBlockedPartitions(MAINTENANCE, substitute)).isEmpty();
+
+        names.subList(0, 2).forEach(name -> fixture.nodes.get(name).setRunning(false));
+
+        assertThat(listBlockedPartitions(MAINTENANCE, substitute)).contains(0);
     }
 
     @Test
