@@ -1,6 +1,7 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LogPage;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.sync.PartitionSync.Source;
@@ -16,7 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides in which partitions this node does not keep up with its peers, and so is no live copy. A peer that does not answer
- * is no evidence of that: otherwise one crash would make both survivors lag.
+ * is no evidence of that: otherwise one crash would make both survivors lag. A substitute is the exception if the surviving peer's
+ * tail may omit writes.
  */
 final class LagDetector {
     private static final long FAILURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -104,13 +106,16 @@ final class LagDetector {
                 && nowNanos - listedNanosByUpload.computeIfAbsent(digest, _ -> nowNanos) < UPLOAD_TIMEOUT_NANOS;
     }
 
-    /** Runs for every heartbeat, and so looks at all of {@code partitions} only while a peer is unreachable. */
+    /** Runs for every heartbeat, and so examines the sources of all {@code partitions} only while a peer is unreachable. */
     List<Integer> listLaggingPartitions(Collection<PartitionSync> partitions) {
         listedNanosByUpload.keySet().removeIf(isReceiving.negate());
         sourcesWithExpectedBlob.removeIf(source -> source.isCancelled() || !source.lag.hasExpectedBlob());
         Stream<PartitionSync> candidates = outagesByPeer.keySet().stream().anyMatch(this::isUnreachable)
                 ? partitions.stream()
-                : sourcesWithExpectedBlob.stream().map(source -> source.owner).distinct();
+                : Stream.concat(
+                                sourcesWithExpectedBlob.stream().map(source -> source.owner),
+                                partitions.stream().filter(this::lacksCompleteTail))
+                        .distinct();
         return candidates
                 .filter(this::isLagging)
                 .map(sync -> sync.partition)
@@ -133,13 +138,32 @@ final class LagDetector {
             hasUnreachablePeer |= isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId);
         }
         if (!hasUnreachablePeer) {
-            return false;
+            return lacksCompleteTail(sync);
         }
-        List<Source> usableSources = sync.listSources().stream()
+        List<Source> usableSources = listUsableSources(sync);
+        return usableSources.isEmpty()
+                || !sync.canDetectMissedWrites(context.view().getMap(), usableSources, _ -> true);
+    }
+
+    /** Whether the node is a substitute that has lost one peer of a set, and has no complete tail from the other. */
+    private boolean lacksCompleteTail(PartitionSync sync) {
+        return sync.isDeferred()
+                && !sync.canDetectMissedWrites(
+                        context.view().getMap(), listUsableSources(sync), this::hasOneResponsivePeer);
+    }
+
+    private boolean hasOneResponsivePeer(ReplicaSet set) {
+        int selfId = context.view().getSelf().id();
+        long peerCount = set.listNodeIds().stream()
+                .filter(nodeId -> nodeId != selfId && PeerHealth.isResponsive(context, nodeId))
+                .count();
+        return peerCount == 1;
+    }
+
+    private List<Source> listUsableSources(PartitionSync sync) {
+        return sync.listSources().stream()
                 .filter(source -> !isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId))
                 .toList();
-        return usableSources.isEmpty()
-                || !sync.canDetectMissedWrites(context.view().getMap(), usableSources);
     }
 
     private boolean isUnreachable(int peerId) {

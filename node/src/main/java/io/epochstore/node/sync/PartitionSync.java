@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -241,10 +242,10 @@ final class PartitionSync {
                         && CopyRule.includesSettledSets(assignment, assignment.getRetainedEpoch(sourceId)));
     }
 
-    /** Whether {@code usableSources} list the writes that this node may have missed, in each set of which it counts as a copy. */
-    boolean canDetectMissedWrites(ClusterMap map, List<Source> usableSources) {
+    /** Whether {@code usableSources} list the writes that this node may have missed, in each set that {@code setFilter} accepts and of which it counts as a copy. */
+    boolean canDetectMissedWrites(ClusterMap map, List<Source> usableSources, Predicate<ReplicaSet> setFilter) {
         return Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
-                .filter(set -> CopyRule.dependsOnLag(map, assignment, set, selfId))
+                .filter(set -> CopyRule.dependsOnLag(map, assignment, set, selfId) && setFilter.test(set))
                 .allMatch(set -> usableSources.stream().anyMatch(source -> listsMissedWrites(map, set, source)));
     }
 

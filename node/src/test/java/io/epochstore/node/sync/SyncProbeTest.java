@@ -171,6 +171,48 @@ class SyncProbeTest extends SyncTestBase {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void substituteLagsWhileItsOnlyReachableTailHasNoKnownStart(boolean isStartKnown) throws IOException {
+        saveDuplicateWriteWithoutSubstitute(isStartKnown);
+        runSeconds(30);
+
+        assertThat(holds(3, DIGEST)).isEqualTo(isStartKnown);
+        assertThat(getHeartbeat(3).laggingPartitions().contains(PARTITION)).isNotEqualTo(isStartKnown);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void substituteLagsWhileItsOnlySurvivingTailHasNoKnownStart(boolean isStartKnown) throws IOException {
+        saveDuplicateWriteWithoutSubstitute(isStartKnown);
+        stopNodesAndMarkDown(0, 2);
+        runSeconds(30);
+
+        assertThat(holds(3, DIGEST)).isEqualTo(isStartKnown);
+        assertThat(getHeartbeat(3).laggingPartitions().contains(PARTITION)).isNotEqualTo(isStartKnown);
+        assertThat(getHeartbeat(1).laggingPartitions()).isEmpty();
+    }
+
+    @Test
+    void substituteLagsWhileItsOnlySurvivingTailBeganLate() throws IOException {
+        Assignment assignment = addSubstituteBesideBackfill();
+        List<Digest> digests = appendBlobs(1, 100, 2, 3);
+        runSeconds(3);
+        publish(new Assignment(
+                assignment.current(), assignment.previous(), listSynced(0, 1, 2, 3), List.of(4), firstEpoch));
+        stopNodesAndMarkDown(0, 1, 2);
+        runSeconds(30);
+
+        assertThat(holds(4, digests.getFirst())).isFalse();
+        assertThat(getHeartbeat(4).laggingPartitions()).contains(PARTITION);
+    }
+
+    private void stopNodesAndMarkDown(int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            stopNode(nodeId);
+            changeNode(nodeId, node -> node.withHealth(NodeHealth.DOWN));
+        }
+    }
+
+    /** Saves a blob on nodes 1 and 2. Node 1 had it before node 3 became a substitute, and is the only peer that node 3 reaches. */
+    private void saveDuplicateWriteWithoutSubstitute(boolean isStartKnown) throws IOException {
         appendBlobs(1, 100, 0, 1, 2);
         runSeconds(5);
         network.partition(List.of(getEndpoint(0), getEndpoint(2)), List.of(getEndpoint(1), getEndpoint(3)));
@@ -183,10 +225,6 @@ class SyncProbeTest extends SyncTestBase {
         for (int nodeId : List.of(1, 2)) {
             assertThat(call(nodeId, new Put(epoch, DIGEST, CONTENT))).isInstanceOf(Response.Stored.class);
         }
-        runSeconds(30);
-
-        assertThat(holds(3, DIGEST)).isEqualTo(isStartKnown);
-        assertThat(getHeartbeat(3).laggingPartitions().contains(PARTITION)).isNotEqualTo(isStartKnown);
     }
 
     @Test
