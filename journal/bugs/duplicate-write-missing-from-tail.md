@@ -30,11 +30,15 @@ that knows no such position says that its tail proves nothing. Writes and existe
 - A substitute that could not pull from one peer reported no lag if it followed the other's tail, even one that began late or has no known start. Status then counted it for writes that it lacked.
   It now lags (the two `substituteLagsWhile` tests), also beside a peer of 0.3.0 or one that has restarted, whose tails state no epoch.
 
-**Open.** If the first peer is dead instead of cut off, the substitute reports no lag, since a silent peer is no evidence. Status then counts it for a write that it had missed, and that the remaining tail omits.
-Admission does not. A node test showed the missing lag, with the previous set's other members stopped too, since their tails would list the blob. Lagging for every such tail would lower the count whenever one peer is dead and the other has ever restarted.
+**A third remainder.** If the first peer was dead instead of cut off, the substitute reported no lag, since a silent peer is no evidence. Status counted it for a write that it had missed, and that the remaining tail omits.
+A substitute now lags while exactly one peer of a set is responsive and no usable source lists that set's writes (the two `substituteLagsWhileItsOnlySurvivingTail` tests). Other survivors do not lag, nor does a substitute with a complete tail.
+If that leaves no second copy, `Backfill` orders the substitute's backfill. The cost is a count that may be one too low while one peer is dead and the other has restarted since the substitute joined.
+
+**Open**, from reading the code and without a test. No lag is reported for incomplete tails while both peers are responsive, or by a member whose backfill is running beside a dead peer. Admission does not rest on such tails.
 
 **Rejected.**
 
+- The substitute pulls the surviving peer's whole log. A tail without a known start is complete only from the log's beginning, so the other peer's reboot would copy every such partition.
 - A member that acknowledges a copy whose entry precedes one of its tail starts first appends a claim record, so that the tail lists it. That costs an fsync for such duplicates, only while a partition is unsettled. It must include the existence checks that complete a write, so a substitute would copy every checked blob.
 - The source lists such digests from memory with its tail. The list grows for as long as a substitute serves.
 - Requiring the tails of both peers closes this schedule, but not the one in which both had `x` before their tails began.
