@@ -62,10 +62,9 @@ slow client (scale.md). Each read now has one hedge of its own, halfway to its t
 `DAMAGE_IS_NOT_ABSENCE` at 0940f9b9: a large blob's file was deleted after a power loss, 0.74 s after its commit and before any checkpoint. That is the documented case that looks like a torn write,
 which the checker accepts by the record's sequence. It had read 0 from the header, since a large blob has its sequence only in its name. It now reads the name.
 
-## Seed 13101480: one copy beside a nearly full substitute (open)
+## Seed 13101480: one copy beside a nearly full substitute
 
-`REPAIR` at c23daf52, and before its changes to tails. Of six nodes, two are absent and two full. A blob of 137 bytes stays on one live node. The substitute has 1,628 bytes free, lacks 1,453 bytes of the partition's
-content, and is not backfilled. No live node has synced, so the planner uses the partition's highest size ever. Using the live nodes' sizes instead did not make the seed pass, and was dropped. The cause is not known.
+A bug of the planner: [absent-blobs-reserve-space-of-second-copy](bugs/absent-blobs-reserve-space-of-second-copy.md).
 
 ## Seed 14001442: a copy larger than every node's free space
 

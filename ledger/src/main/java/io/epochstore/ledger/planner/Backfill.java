@@ -77,6 +77,11 @@ final class Backfill {
             // substitute.
             if (holderCount < missingCount) {
                 addBackfill(partition, slots[0]);
+            } else if (lacksSecondCopy) {
+                Arrays.stream(slots)
+                        .filter(slot -> layout.canBackfillSecondCopy(partition, layout.getMemberId(partition, slot)))
+                        .findFirst()
+                        .ifPresent(slot -> addBackfill(partition, slot));
             }
         }
     }

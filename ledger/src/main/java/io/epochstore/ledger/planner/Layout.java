@@ -38,6 +38,10 @@ public final class Layout {
     private final int[] incomingCounts;
     private final int[] originCounts;
     private final long[] freeBytes;
+
+    /** By node ID, the bytes that were subtracted from {@link #freeBytes} for incoming blobs that no live node holds. */
+    private final long[] unfetchableBytes;
+
     private final long[] releasableBytes;
     private final BitSet liveIds = new BitSet();
     private final BitSet silentIds = new BitSet();
@@ -64,6 +68,7 @@ public final class Layout {
         incomingCounts = new int[size];
         originCounts = new int[size];
         freeBytes = new long[size];
+        unfetchableBytes = new long[size];
         releasableBytes = new long[size];
         for (NodeInfo node : map.nodes()) {
             NodeObservation observed = observation.getNode(node.id());
@@ -215,6 +220,11 @@ public final class Layout {
         return hasSpace(nodeId, getMissingBytes(partition, nodeId));
     }
 
+    /** As {@link #canBackfill}, but may use the space that is reserved for incoming blobs that no live node holds. */
+    boolean canBackfillSecondCopy(int partition, int nodeId) {
+        return hasSpace(nodeId, getMissingBytes(partition, nodeId) - unfetchableBytes[nodeId]);
+    }
+
     private long getMissingBytes(int partition, int nodeId) {
         return getFetchableBytes(partition) - getHeldBytes(partition, nodeId);
     }
@@ -231,6 +241,20 @@ public final class Layout {
                 .mapToLong(id -> getHeldBytes(partition, id))
                 .max()
                 .orElseThrow();
+    }
+
+    /** Returns the partition's largest size on a live node, or its highest size ever while one of them has not reported. */
+    private long getLiveBytes(int partition) {
+        long liveBytes = 0;
+        for (int nodeId : getAssignment(partition).listAssignedNodeIds()) {
+            if (isLive(nodeId)) {
+                boolean hasReported =
+                        observation.getNode(nodeId).contents().latestUsage().getEpoch() > 0;
+                liveBytes = Math.max(
+                        liveBytes, hasReported ? getHeldBytes(partition, nodeId) : getPartitionBytes(partition));
+            }
+        }
+        return liveBytes;
     }
 
     private long getHeldBytes(int partition, int nodeId) {
@@ -321,7 +345,10 @@ public final class Layout {
 
     void addIncoming(int partition, int nodeId) {
         incomingCounts[nodeId]++;
-        freeBytes[nodeId] -= Math.max(0, getMissingBytes(partition, nodeId));
+        long missingBytes = Math.max(0, getMissingBytes(partition, nodeId));
+        freeBytes[nodeId] -= missingBytes;
+        unfetchableBytes[nodeId] +=
+                missingBytes - Math.clamp(getLiveBytes(partition) - getHeldBytes(partition, nodeId), 0, missingBytes);
         releasableBytes[nodeId] -= getReleasableBytes(partition, nodeId);
     }
 
