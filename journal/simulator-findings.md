@@ -68,7 +68,9 @@ A bug of the planner: [absent-blobs-reserve-space-of-second-copy](bugs/absent-bl
 
 ## Seed 14001442: a copy larger than every node's free space
 
-`REPAIR` at e43e7684 demanded a second copy of a blob of 1,049,576 bytes, while the two serving nodes that were not full had 1,038,846 and 1,038,634 bytes free. The audit had asked only for one free byte. It now asks for the blob's size.
+`REPAIR` at e43e7684 demanded a second copy of a blob of 1,049,576 bytes, while the two serving nodes that were not full had 1,038,846 and 1,038,634 bytes free. The audit had asked only for one free byte.
+That is right for a blob of up to one chunk, whose refusal makes a store report no free bytes, but not for a larger one. Asking for the size of every blob was too weak: it excused a node that never tried,
+and a second copy that fits in the store's reserve. Only a larger blob must now fit, with its headers, and with that reserve where the store grants it. The audit still demands nothing of a node without free bytes.
 
 ## Seed 12602249: a holder that the reader learns is retired
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.message.SyncRequest;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Homes of partition 0 are full or failed, and the only other node can replace just one of them. */
@@ -181,6 +183,33 @@ class FullMemberRepairTest {
         assertThat(cluster.listIntactHolders(refusedDigest)).hasSize(3).contains(substitute);
     }
 
+    @Test
+    void auditAcceptsOneCopyOfALargeBlobThatFitsOnNoOtherNode() {
+        Digest digest = saveBlob(Limits.CHUNK_BYTES + 1000);
+        setFreeBytes(substitute, Limits.CHUNK_BYTES - 10_000);
+        fullHomes.getFirst().destroy();
+        failLastHome();
+
+        awaitCopies();
+        assertThat(getFreeBytes(substitute)).isPositive();
+        assertThat(cluster.listIntactHolders(digest)).doesNotContain(substitute);
+    }
+
+    /** No move is applied, so the substitute never tries to store the blob. */
+    @ParameterizedTest(name = "blobBytes={0}, freeBytes={1}")
+    @CsvSource({"60000, 59999", "1049576, 1050576"})
+    void auditRequiresASecondCopyOfASmallBlobOrALargeOneThatFits(int blobBytes, long freeBytes) {
+        saveBlob(blobBytes);
+        setFreeBytes(substitute, freeBytes);
+        cluster.log.setCommandFilter(command -> command instanceof Command.ApplyMoves moves
+                ? new Command.ApplyMoves(moves.timeMillis(), List.of(), moves.adoptedEpochs())
+                : command);
+        fullHomes.getFirst().destroy();
+        failLastHome();
+
+        assertThatThrownBy(this::awaitCopies).isInstanceOf(Violation.class).hasMessageStartingWith("REPAIR: ");
+    }
+
     private void awaitCopies() {
         new RepairAudit(cluster, simulation.checkers, simulation.operator, _ -> true).awaitCopies();
     }
@@ -220,8 +249,12 @@ class FullMemberRepairTest {
     }
 
     private Digest saveBlob() {
+        return saveBlob(BLOB_BYTES);
+    }
+
+    private Digest saveBlob(int blobBytes) {
         Digest digest =
-                environment.createBlob(BLOB_BYTES, candidate -> cluster.getMap().getPartition(candidate) == 0);
+                environment.createBlob(blobBytes, candidate -> cluster.getMap().getPartition(candidate) == 0);
         client.putBlob(digest, _ -> {});
         environment.scheduler.runFor(DETECTION_TIME);
         return digest;

@@ -34,6 +34,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The disk of one machine: the copies that it really holds, and the faults that destroy them. */
 public final class DataDirectory {
+    private static final int SEGMENT_BYTES = 2048;
+
+    /** What a second copy may use beyond the store's free bytes: a quarter of its reserve of two segments. */
+    public static final int SECOND_COPY_RESERVE_BYTES = 2 * SEGMENT_BYTES / 4;
+
     private record Backup(
             SimulatedDisk.Snapshot files,
             @Nullable UUID storeId,
@@ -373,6 +378,12 @@ public final class DataDirectory {
     /** Returns sizes at which a few small blobs exercise sealing, hole punching and compaction. */
     private static StoreOptions createStoreOptions(String nodeName) {
         return new StoreOptions(
-                Cluster.CLUSTER_ID, nodeName, Long.MAX_VALUE, 2048, 64 << 20, 4, new ReclaimPolicy(64, 0.3, 64 << 20));
+                Cluster.CLUSTER_ID,
+                nodeName,
+                Long.MAX_VALUE,
+                SEGMENT_BYTES,
+                64 << 20,
+                4,
+                new ReclaimPolicy(64, 0.3, 64 << 20));
     }
 }

@@ -1,6 +1,7 @@
 package io.epochstore.simulator.driver;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -10,8 +11,10 @@ import io.epochstore.simulator.check.Checkers;
 import io.epochstore.simulator.check.SavedBlob;
 import io.epochstore.simulator.check.Traces;
 import io.epochstore.simulator.cluster.Cluster;
+import io.epochstore.simulator.cluster.DataDirectory;
 import io.epochstore.simulator.cluster.Invariant;
 import io.epochstore.simulator.cluster.StorageMachine;
+import io.epochstore.store.format.RecordFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +90,7 @@ public final class RepairAudit {
         boolean hasTarget = servingNodes.stream()
                 .anyMatch(node -> !holders.contains(node)
                         && node.state() == NodeState.ACTIVE
-                        && hasSpace(node, digest)
+                        && hasSpace(node, digest, holders.size())
                         && (requiresOversizedBackfill || !needsOversizedBackfill(blob, holders, node))
                         && (canReplaceMember(partition)
                                 || map.getAssignment(partition).current().contains(node.id())));
@@ -187,8 +190,23 @@ public final class RepairAudit {
         return machine.isRunning() && isReachable.test(machine) && !cluster.isRetired(machine);
     }
 
-    private boolean hasSpace(NodeInfo node, Digest digest) {
-        return getFreeBytes(node) >= Math.max(1, cluster.environment.getContent(digest).length);
+    /**
+     * A store that refuses a blob of up to one chunk reports no free bytes afterwards, so one free byte shows that it has not tried.
+     * After the refusal of a larger blob it may still report free bytes, so that blob must fit.
+     */
+    private boolean hasSpace(NodeInfo node, Digest digest, int holderCount) {
+        long freeBytes = getFreeBytes(node);
+        int blobBytes = cluster.environment.getContent(digest).length;
+        if (freeBytes == 0 || blobBytes <= Limits.CHUNK_BYTES) {
+            return freeBytes > 0;
+        }
+        ClusterMap map = cluster.getMap();
+        Assignment assignment = map.getAssignment(map.getPartition(digest));
+        boolean canUseReserve = holderCount < ReplicaSet.WRITE_QUORUM
+                && assignment.current().contains(node.id())
+                && assignment.hasEverSynced(node.id());
+        return RecordFormat.countDiskBytes(blobBytes)
+                <= freeBytes + (canUseReserve ? DataDirectory.SECOND_COPY_RESERVE_BYTES : 0);
     }
 
     private long getFreeBytes(NodeInfo node) {
