@@ -82,3 +82,20 @@ was unfinished at the settle timeout, since their drain had taken 64 to 68 s. Th
 The servers' CPUs are saturated at this rate, so their equal CPU time says nothing about the cost of claims.
 
 A tenth of the load costs four fifths of the CPU time, so the cost is for each wake-up and not for each request. A node that is being filled copies at a sixth to a third of its throttle's floor.
+
+## One machine, after the first work on speed
+
+`churn.json` with TLS and the servers on 16 cores of an idle guest, alternating release 0.3.0 and commit `ddd721e0`. No run met the latency limits, and none had a wrong answer or lost a blob.
+
+| | 0.3.0, 450,000 ops/s in memory | `ddd721e0`, the same | `ddd721e0`, 135,000 on disk |
+|---|---|---|---|
+| Correct runs | 2 of 3; the first shed 250,592 operations | 3 of 3 | 2 of 2 |
+| Worst window's GET p99 in ms | 78.3, 21.2, 19.8 | 34.0, 27.0, 26.5 | 21.9, 17.8 |
+| PUT p99 | 119.8, 41.0, 42.5 | 72.2, 50.9, 59.9 | 48.6, 244.7 |
+| Server CPU time in s, of 960 | 946, 941, 943 | 946, 941, 942 | 876, 846 |
+| Drain in s | 67.7, 62.1, 62.0 | 57.0, 56.8, 56.1 | 35.4, 26.7 |
+| Retire of the dead node in s | 48.7, 43.1, 42.9 | 37.9, 35.9, 35.7 | 16.5, 7.2 |
+| Maintenance in s | 18.5, 16.7, 18.6 | 20.5, 15.2, 19.6 | 18.0, 19.0 |
+
+The events now end in time, but the median run's tail is longer than 0.3.0's. The causes were not separated. The higher repair floor was calculated to end the drain after 30 s, and did not.
+[small-request-costs](small-request-costs.md) has the profile and what stands in the way: the loops take 10 cores at any rate from 225,000, the compilers up to 2.5, and the ledger's members up to 1.8 where they took 0.8.

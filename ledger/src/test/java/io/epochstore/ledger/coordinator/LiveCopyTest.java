@@ -144,7 +144,7 @@ class LiveCopyTest {
 
     @Test
     void maintenanceOfADeclaredFormerHolderProbesThePartitionsThatItHasLeft() {
-        fixture = new CoordinatorFixture(60, 6);
+        fixture = new CoordinatorFixture(60, 6, 4);
         fixture.nodes.values().forEach(node -> node.canRelease = false);
         List<String> names = listMemberNames();
         fixture.runOperation(MAINTENANCE, names.getFirst());
