@@ -76,3 +76,7 @@ and a second copy that fits in the store's reserve. Only a larger blob must now 
 
 `READABLE` failed once, on a commit that was later rebased. A client began a read with a map in which the only reachable holder was up, learned during the read that it was retired, and answered "unavailable".
 The checker exempts a retired holder only by the map at the read's start. Nothing was changed, and it is not settled whether the client should still ask that holder.
+
+## Seed 13203688: a read that times out (open)
+
+`READABLE` at 5d86830d. A read timed out after 5 s, although D held the blob. D was cut off from the ledger, 12 epochs behind the client. No answer was wrong, and the cause is not established.

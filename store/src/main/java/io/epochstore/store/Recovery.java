@@ -206,8 +206,10 @@ final class Recovery {
         if (copy.hasOwnFile()) {
             return Condition.PRESENT;
         }
-        boolean isMissing = copy.getEndOffset() > getSegment(copy).sizeBytes
-                || (!unopenedSegmentIds.isEmpty() && unopenedSegmentIds.contains(copy.segmentId()));
+        if (!unopenedSegmentIds.isEmpty() && unopenedSegmentIds.contains(copy.segmentId())) {
+            return Condition.UNOPENED;
+        }
+        boolean isMissing = copy.getEndOffset() > getSegment(copy).sizeBytes;
         Condition condition = isMissing ? Condition.DAMAGED : Condition.PRESENT;
         return scanFailures.isEmpty() ? condition : scanFailures.getOrDefault(copy, condition);
     }

@@ -209,6 +209,36 @@ final class ReclamationTest {
         assertThat(fixture.store.getStatus().damagedBlobCount()).isZero();
     }
 
+    /** A power loss can keep the summary of a compacted segment, whose records then seem truncated. */
+    @Test
+    void keepsCompactedBlobsInASegmentThatTheStartCannotOpen() throws IOException {
+        fixture.options = StoreFixture.deriveOptions(
+                fixture.options, fixture.options.segmentBytes(), new ReclaimPolicy(STEP_BYTES, 0.2, 64 << 20));
+        List<TestBlob> blobs = fillLargeSegment();
+        String segmentName = fixture.listFiles(".segment").getFirst();
+        fixture.restart();
+        String summaryName = segmentName.replace(".segment", ".summary");
+        byte[] summary = new byte[(int) fixture.disk.getFileSize(summaryName)];
+        try (DiskFile file = fixture.disk.openFile(summaryName)) {
+            file.read(0, summary);
+        }
+        fixture.store.releasePartition(0);
+        fixture.store.releasePartition(1);
+        fixture.runForSeconds(60);
+        fixture.restart();
+        assertThat(fixture.listFiles(".segment")).doesNotContain(segmentName);
+        try (DiskFile file = fixture.disk.openOrCreateFile(summaryName)) {
+            file.write(0, summary);
+        }
+
+        fixture.disk.failOpens(fixture.listFiles(".segment")::contains);
+        fixture.restart();
+        fixture.disk.clearReadFaults();
+        fixture.runForSeconds(60);
+
+        assertThat(blobs).allMatch(blob -> fixture.isReadable(blob) == (blob.getPartition() >= 2));
+    }
+
     @Test
     void deletesFileOfReleasedLargeBlobAfterRestart() {
         TestBlob blob = fixture.storeBlob(Limits.CHUNK_BYTES + 1);

@@ -22,6 +22,8 @@ public final class IndexBuilder {
     public enum Condition {
         /** No fault is known. */
         PRESENT,
+        /** The segment cannot be opened now. The copy counts as damaged, but may be intact. */
+        UNOPENED,
         /** The copy may have been acknowledged, and is corrupt, truncated or unreadable. */
         DAMAGED,
         /** The copy is incomplete, and nothing shows that its write ever completed. */

@@ -87,10 +87,10 @@ final class PartitionBuilder {
                 continue;
             }
             partition.addRecord(hasLiveClaim(foundIndex) ? record : record.withClaimId(ClaimTable.VOID_ID), garbage);
-            if (condition == Condition.DAMAGED) {
+            if (condition != Condition.PRESENT) {
                 newlyDamagedSequences.add(copy.sequence());
             }
-            if (condition == Condition.DAMAGED
+            if (condition != Condition.PRESENT
                     || (!damagedSequences.isEmpty()
                             && !copy.isMissing()
                             && damagedSequences.contains(copy.sequence()))) {
@@ -169,11 +169,19 @@ final class PartitionBuilder {
         for (int foundIndex : foundIndexes) {
             // The search returns the same rank for every occurrence of a sequence.
             int rank = Arrays.binarySearch(sequences, foundSequences[foundIndex]);
-            if (order[rank] < 0 || conditions.apply(found.get(foundIndex).copy()) == Condition.PRESENT) {
+            if (order[rank] < 0 || isPreferred(foundIndex, order[rank])) {
                 order[rank] = foundIndex;
             }
         }
         return Arrays.stream(order).filter(foundIndex -> foundIndex >= 0).toArray();
+    }
+
+    /** Chooses between two records with one sequence. The other becomes garbage, so one that may be intact beats a damaged one. */
+    private boolean isPreferred(int laterIndex, int earlierIndex) {
+        Condition later = conditions.apply(found.get(laterIndex).copy());
+        return later == Condition.PRESENT
+                || (later == Condition.UNOPENED
+                        && conditions.apply(found.get(earlierIndex).copy()) != Condition.PRESENT);
     }
 
     private boolean hasLiveClaim(int foundIndex) {
