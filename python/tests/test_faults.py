@@ -66,7 +66,7 @@ def test_download_continues_after_its_node_crashes(cluster, client, tmp_path, se
     assert "range" in sent_requests[-1][2]
 
 
-def test_numpy_slices_survive_a_drain_and_the_crash_of_their_replica(cluster, client, tmp_path, sent_requests):
+def test_numpy_slices_survive_a_drain_and_the_crash_of_their_node(cluster, client, tmp_path, sent_requests):
     array = numpy.random.default_rng().random((8192, 1024))
     numpy.save(tmp_path / "array.npy", array)
     path = f"{client.put_tree(tmp_path)}/array.npy"
@@ -78,9 +78,10 @@ def test_numpy_slices_survive_a_drain_and_the_crash_of_their_replica(cluster, cl
         numpy.lib.format.read_magic(file)
         numpy.lib.format.read_array_header_1_0(file)
         data_offset = file.tell()
-        replicas = cluster.list_replicas(digest)
-        killed_node = next(node for node in replicas if sent_requests[-1][1].startswith(node["http_url"] + "/"))
-        drained_node = next(node for node in replicas if node != killed_node)
+        # After an earlier fault, the client's placement may name a node that is no longer a replica.
+        last_url = sent_requests[-1][1]
+        killed_node = next(node for node in cluster.list_nodes() if last_url.startswith(node["http_url"] + "/"))
+        drained_node = next(node for node in cluster.list_replicas(digest) if node["name"] != killed_node["name"])
         cluster.run_command("node", "drain", drained_node["name"], "--no-wait")
         os.kill(killed_node["pid"], signal.SIGKILL)
         for row_index in (2000, 5000, 8000):
