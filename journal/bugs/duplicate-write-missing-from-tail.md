@@ -34,7 +34,24 @@ that knows no such position says that its tail proves nothing. Writes and existe
 A substitute now lags while exactly one peer of a set is responsive and no usable source lists that set's writes (the two `substituteLagsWhileItsOnlySurvivingTail` tests). Other survivors do not lag, nor does a substitute with a complete tail.
 If that leaves no second copy, `Backfill` orders the substitute's backfill. The cost is a count that may be one too low while one peer is dead and the other has restarted since the substitute joined.
 
-**Open**, from reading the code and without a test. No lag is reported for incomplete tails while both peers are responsive, or by a member whose backfill is running beside a dead peer. Admission does not rest on such tails.
+**The whole kind.** Each of those fixes named one more reason for a missing peer. Two were left: incomplete tails while both peers are responsive, and a member whose backfill is running, for which status
+inferred a complete tail from the map, whatever the source had stated. The rule is now positive: a node that follows tails lags unless, for each set that it counts for, a responsive peer has stated a tail that begins by that set.
+`IncompleteTailTest` has the cases. Four exceptions keep a healthy cluster from lagging, and none of them counts a missing copy:
+
+| No lag | Why the count stays right |
+|---|---|
+| For 15 s after the node joined, in the sets since then | A listed blob has as long to arrive. Without it, each substitution would lag until the first page, and a restart of all nodes would order backfills |
+| In a set with two acknowledgers, unless the node has restarted | It has acknowledged every write |
+| In an ended set of a returning node | Status already finds in the map that no tail is complete |
+| If no responsive peer has the set's writes | The set has no cover, and counts as 0 |
+
+Three changes supply evidence that was missing without need. A tail beside a backfill was first pulled at an announcement or a poll, which takes minutes in an idle partition of a large cluster; it is now pulled after 3 s.
+A follower keeps its cursor and the tail's epoch when the source restarts, or when its own backfill is ordered. An empty log's tail is the whole log, whatever its epoch.
+What remains is a count that is one too low until the backfill ends or the home returns, if both peers' tails began late or without a known start. Admission is not blocked by that lag, since the probe then pulls whole logs.
+
+**Merged sets** did break `tailEpoch <= set.startEpoch`, for admission too. The ledger drops a previous set if a later one has the same covers, and keeps the later start. A tail that began between the two, as that of a peer which
+was being backfilled does, then counted for the writes of both (`tailThatBeganAfterAMergedSetIsNoEvidence`). `SetStarts` derives the earlier start from the node's own maps, and assumes the earliest skipped epoch for a set that it never saw.
+Giving the merged set the earlier start would be wrong: `CopyRule.includesSettledSets` takes the oldest set's start as an upper bound for the end of the settled sets. A new field of the set would help only after `upgrade commit 4`.
 
 **Rejected.**
 

@@ -4,6 +4,7 @@ import io.epochstore.core.codec.Since;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The placement of one partition.
@@ -94,6 +95,11 @@ public record Assignment(
             }
         }
         return false;
+    }
+
+    /** Returns the previous sets and the current one, oldest first. */
+    public List<ReplicaSet> listSets() {
+        return Stream.concat(previous.stream(), Stream.of(current)).toList();
     }
 
     /** Returns the nodes of all sets: the current members first, and then the others from newest to oldest. */

@@ -153,7 +153,8 @@ public final class CopyRule {
         return set.contains(nodeId) && !set.hasMark(nodeId, ReplicaSet.Mark.NEVER_LIVE);
     }
 
-    private static int countAcknowledgers(ReplicaSet set) {
+    /** Returns the number of members that have been live in {@code set}. */
+    public static int countAcknowledgers(ReplicaSet set) {
         int count = 0;
         for (int index = 0; index < ReplicaSet.SIZE; index++) {
             count += canAcknowledge(set, set.getNodeId(index)) ? 1 : 0;

@@ -17,6 +17,7 @@ final class AssignedPartitions {
     private final BitSet partitions = new BitSet();
     private final BitSet formerPartitions = new BitSet();
     private List<Assignment> knownAssignments = List.of();
+    private SetStarts setStarts = SetStarts.NONE;
 
     /** The first listener of the view, so the others see the result. */
     @SuppressWarnings("ReferenceEquality") // A delta keeps the instances of the assignments that it does not change.
@@ -25,6 +26,7 @@ final class AssignedPartitions {
             partitions.clear();
             formerPartitions.clear();
             knownAssignments = List.of();
+            setStarts = SetStarts.NONE;
             return;
         }
         List<Assignment> assignments = view.getMap().assignments();
@@ -37,6 +39,12 @@ final class AssignedPartitions {
             }
         }
         knownAssignments = assignments;
+        setStarts = setStarts.followMap(view.getMap(), this, view.getSelf().incarnation());
+    }
+
+    /** Returns the starts of the sets in the view's map. */
+    SetStarts getSetStarts() {
+        return setStarts;
     }
 
     /** Returns the partitions of which this node is a full holder, and so serves the reads, as a part of an average node's. */

@@ -1,6 +1,10 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.CopyRule;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LogPage;
 import io.epochstore.node.membership.NodeContext;
@@ -17,8 +21,8 @@ import java.util.stream.Stream;
 
 /**
  * Decides in which partitions this node does not keep up with its peers, and so is no live copy. A peer that does not answer
- * is no evidence of that: otherwise one crash would make both survivors lag. A substitute is the exception if the surviving peer's
- * tail may omit writes.
+ * is no evidence of that: otherwise one crash would make both survivors lag. A node that follows tails also lags while those of
+ * its responsive peers may omit writes.
  */
 final class LagDetector {
     private static final long FAILURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -33,6 +37,7 @@ final class LagDetector {
     private record Outage(long firstFailureNanos, long lastFailureNanos) {}
 
     private final NodeContext context;
+    private final AssignedPartitions assignedPartitions;
     private final Predicate<Digest> isReceiving;
     private final Map<Integer, Outage> outagesByPeer = new HashMap<>();
     private final Set<Source> sourcesWithExpectedBlob = new LinkedHashSet<>();
@@ -40,7 +45,8 @@ final class LagDetector {
     /** When a peer first listed each blob that a client is sending. */
     private final Map<Digest, Long> listedNanosByUpload = new HashMap<>();
 
-    LagDetector(NodeContext context, Predicate<Digest> isReceiving) {
+    LagDetector(NodeContext context, AssignedPartitions assignedPartitions, Predicate<Digest> isReceiving) {
+        this.assignedPartitions = assignedPartitions;
         this.context = context;
         this.isReceiving = isReceiving;
     }
@@ -141,23 +147,46 @@ final class LagDetector {
             return lacksCompleteTail(sync);
         }
         List<Source> usableSources = listUsableSources(sync);
-        return usableSources.isEmpty()
-                || !sync.canDetectMissedWrites(context.view().getMap(), usableSources, _ -> true);
+        return usableSources.isEmpty() || !canDetectMissedWrites(sync, usableSources, _ -> true);
     }
 
-    /** Whether the node is a substitute that has lost one peer of a set, and has no complete tail from the other. */
+    /** Whether the node follows tails, and counts as a copy of a set whose writes none of those lists. */
     private boolean lacksCompleteTail(PartitionSync sync) {
-        return sync.isDeferred()
-                && !sync.canDetectMissedWrites(
-                        context.view().getMap(), listUsableSources(sync), this::hasOneResponsivePeer);
+        return sync.followsTails()
+                && !canDetectMissedWrites(sync, listUsableSources(sync), set -> needsCompleteTail(sync, set));
     }
 
-    private boolean hasOneResponsivePeer(ReplicaSet set) {
-        int selfId = context.view().getSelf().id();
-        long peerCount = set.listNodeIds().stream()
-                .filter(nodeId -> nodeId != selfId && PeerHealth.isResponsive(context, nodeId))
-                .count();
-        return peerCount == 1;
+    private boolean canDetectMissedWrites(
+            PartitionSync sync, List<Source> usableSources, Predicate<ReplicaSet> setFilter) {
+        return sync.canDetectMissedWrites(
+                context.view().getMap(), assignedPartitions.getSetStarts(), usableSources, setFilter);
+    }
+
+    private boolean needsCompleteTail(PartitionSync sync, ReplicaSet set) {
+        ClusterMap map = context.view().getMap();
+        Assignment assignment = map.getAssignment(sync.partition);
+        NodeInfo self = context.view().getSelf();
+        // No missed write is overdue yet, and the tails' first pages may still be in flight.
+        if (sync.hasJoinedSince(set, context.loop().readNanos() - QUEUE_TIMEOUT_NANOS)) {
+            return false;
+        }
+        // The node has acknowledged every write of the set.
+        if (CopyRule.countAcknowledgers(set) == ReplicaSet.WRITE_QUORUM && !self.hasRestartedSince(set)) {
+            return false;
+        }
+        // Status finds in the map that the node is not up to date, as a returning node is not until it has synced.
+        if (!sync.isDeferred()
+                && !set.isCurrent()
+                && set.listNodeIds().stream()
+                        .noneMatch(id ->
+                                id != self.id() && CopyRule.hasCompleteTail(map, assignment, set, id, self.id()))) {
+            return false;
+        }
+        // Without such a peer the set has no cover, and so counts no copy.
+        return assignment.listAssignedNodeIds().stream()
+                .anyMatch(id -> id != self.id()
+                        && PeerHealth.isResponsive(context, id)
+                        && CopyRule.listsMissedWrites(map, assignment, set, id));
     }
 
     private List<Source> listUsableSources(PartitionSync sync) {

@@ -38,6 +38,10 @@ final class LogPuller {
     private static final long MIN_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long MIN_PULL_SPREAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long PULL_SPREAD_NANOS_PER_PEER = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** How long a tail beside a backfill waits for an announcement. Most small partitions have synced by then. */
+    private static final long FIRST_TAIL_PULL_NANOS = TimeUnit.SECONDS.toNanos(3);
+
     private static final int MAX_PEER_BACKOFF_SHIFT = 4;
     private static final int MAX_GAP_BACKOFF_SHIFT = 7;
     private static final int MAX_NODE_COUNT_FOR_EMPTY_PULLS = 64;
@@ -147,7 +151,7 @@ final class LogPuller {
                 PartitionSync sync = partitions.computeIfAbsent(
                         partition,
                         key -> new PartitionSync(partition, view.getSelf().id(), map.getAssignment(partition)));
-                if (sync.update(map)) {
+                if (sync.update(map, context.loop().readNanos())) {
                     context.store().retainCursors(partition, sync::needsCursor);
                     slots.refreshPriority(sync);
                     changed.add(sync);
@@ -167,12 +171,23 @@ final class LogPuller {
                 .forEach(sync -> sync.listSources().forEach(this::enqueue));
         isFollowingMap = false;
         if (!changed.isEmpty()) {
+            context.loop().schedule(FIRST_TAIL_PULL_NANOS, () -> pullUnreadTails(changed));
             // This node is a source for itself, behind the same fence as any other.
             NodeInfo self = view.getSelf();
             context.store()
                     .awaitWrites(() ->
                             changed.forEach(sync -> recordEvidence(sync, self.id(), self.incarnation(), map.epoch())));
         }
+    }
+
+    /** Only a tail's first page states its first epoch, without which the node lags. A poll may take minutes. */
+    private void pullUnreadTails(List<PartitionSync> syncs) {
+        isFollowingMap = true;
+        syncs.stream()
+                .flatMap(sync -> sync.listSources().stream())
+                .filter(source -> source.isTail && !source.hasReceivedPage && !source.isBusy)
+                .forEach(this::requestPull);
+        isFollowingMap = false;
     }
 
     /**
@@ -300,6 +315,7 @@ final class LogPuller {
             return;
         }
         PartitionSync sync = source.owner;
+        source.hasReceivedPage = true;
         source.pageArrivalNanos = context.loop().readNanos();
         if (source.isTail) {
             source.tailEpoch = answer.tailEpochs().getOrDefault(sync.partition, source.tailEpoch);

@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +35,7 @@ final class PartitionSync {
         final PartitionSync owner;
         final int nodeId;
         final long incarnation;
+        private final long storeIncarnation;
 
         /** Whether it follows only the entries since this node joined, and so is no evidence for a report. */
         final boolean isTail;
@@ -47,6 +47,8 @@ final class PartitionSync {
 
         /** Whether a pull, or the fetch of its page, is in progress. */
         boolean isBusy;
+
+        boolean hasReceivedPage;
 
         /** When the latest page arrived. */
         long pageArrivalNanos;
@@ -70,9 +72,20 @@ final class PartitionSync {
             this.owner = owner;
             this.nodeId = node.id();
             this.incarnation = node.incarnation();
+            this.storeIncarnation = node.storeIncarnation();
             this.isTail = isTail;
             // An announcement or a poll starts it, so that a new map does not open a connection to every peer.
             needsPull = !runsBesideBackfill();
+        }
+
+        /** Continues the tail of {@code predecessor}, since a peer that has restarted no longer knows its first epoch. */
+        private void continueTail(@Nullable Source predecessor) {
+            if (predecessor != null
+                    && predecessor.storeIncarnation == storeIncarnation
+                    && predecessor.tailEpoch != TailStarts.Start.UNKNOWN_EPOCH) {
+                tailCursor = predecessor.tailCursor;
+                tailEpoch = predecessor.tailEpoch;
+            }
         }
 
         /** Whether it is the tail of a member that is catching up. That needs no backfill slot. */
@@ -106,6 +119,11 @@ final class PartitionSync {
     private int rank;
     private boolean holdsEndedSets;
 
+    /** When the node began to follow tails, and the start epoch of the current set at that time. */
+    private long tailsStartNanos;
+
+    private long tailsStartEpoch;
+
     /** The epoch for which evidence is being collected, or 0. */
     private long roundEpoch;
 
@@ -123,7 +141,7 @@ final class PartitionSync {
 
     /** Follows {@code map}, and returns whether the assignment or its nodes changed. */
     @SuppressWarnings("ReferenceEquality") // A delta keeps the instances that it does not change.
-    boolean update(ClusterMap map) {
+    boolean update(ClusterMap map, long nowNanos) {
         Assignment newAssignment = map.getAssignment(partition);
         if (newAssignment == assignment && map.nodes() == mapNodes) {
             return false;
@@ -132,6 +150,11 @@ final class PartitionSync {
         List<NodeInfo> newSourceNodes = listSourceNodes(map, newAssignment);
         if (newAssignment.equals(assignment) && newSourceNodes.equals(sourceNodes)) {
             return false;
+        }
+        Map<SourceKey, Source> oldSources = Map.copyOf(sources);
+        if (sourceNodes.isEmpty() || !followsTails()) {
+            tailsStartNanos = nowNanos;
+            tailsStartEpoch = newAssignment.current().startEpoch();
         }
         if (newAssignment.isDeferred(selfId) != isDeferred()) {
             sources.clear();
@@ -149,7 +172,7 @@ final class PartitionSync {
         boolean needsRound =
                 !isDeferred() && reportEpoch == 0 && ReportRule.isReportRelevant(map, assignment, selfId, map.epoch());
         roundEpoch = needsRound ? map.epoch() : 0;
-        updateSources(map);
+        updateSources(map, oldSources);
         return true;
     }
 
@@ -175,7 +198,7 @@ final class PartitionSync {
      * A member that is catching up counts as a copy of the current set's writes. It follows the other members' tails too,
      * since its backfill reaches the writes that it misses only at its end.
      */
-    private void updateSources(ClusterMap map) {
+    private void updateSources(ClusterMap map, Map<SourceKey, Source> oldSources) {
         ReplicaSet current = assignment.current();
         boolean followsMembers = isCatchingUp()
                 && current.contains(selfId)
@@ -198,7 +221,12 @@ final class PartitionSync {
             return peer == null || peer.incarnation() != entry.getValue().incarnation;
         });
         peers.forEach((key, peer) -> {
-            Source source = sources.computeIfAbsent(key, _ -> new Source(this, peer, key.isTail()));
+            Source source = sources.get(key);
+            if (source == null) {
+                source = new Source(this, peer, key.isTail());
+                source.continueTail(oldSources.get(key));
+                sources.put(key, source);
+            }
             source.needsPull |= roundEpoch != 0 && !source.isTail;
         });
     }
@@ -243,15 +271,17 @@ final class PartitionSync {
     }
 
     /** Whether {@code usableSources} list the writes that this node may have missed, in each set that {@code setFilter} accepts and of which it counts as a copy. */
-    boolean canDetectMissedWrites(ClusterMap map, List<Source> usableSources, Predicate<ReplicaSet> setFilter) {
-        return Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
+    boolean canDetectMissedWrites(
+            ClusterMap map, SetStarts setStarts, List<Source> usableSources, Predicate<ReplicaSet> setFilter) {
+        return assignment.listSets().stream()
                 .filter(set -> CopyRule.dependsOnLag(map, assignment, set, selfId) && setFilter.test(set))
-                .allMatch(set -> usableSources.stream().anyMatch(source -> listsMissedWrites(map, set, source)));
+                .allMatch(set ->
+                        usableSources.stream().anyMatch(source -> listsMissedWrites(map, setStarts, set, source)));
     }
 
     /** A backfill does not, since it reaches those writes only at its end. Nor does a tail that began later than {@code set}. */
-    private boolean listsMissedWrites(ClusterMap map, ReplicaSet set, Source source) {
-        if (source.isTail && source.tailEpoch > set.startEpoch()) {
+    private boolean listsMissedWrites(ClusterMap map, SetStarts setStarts, ReplicaSet set, Source source) {
+        if (source.isTail && source.tailEpoch > setStarts.getFirstEpoch(partition, set)) {
             return false;
         }
         return source.runsBesideBackfill()
@@ -265,6 +295,16 @@ final class PartitionSync {
 
     boolean isDeferred() {
         return assignment.isDeferred(selfId);
+    }
+
+    /** Whether the node finds the writes that it has missed only in its peers' tails. */
+    boolean followsTails() {
+        return isDeferred() || !holdsEndedSets;
+    }
+
+    /** Whether the node began to follow tails after {@code sinceNanos}, and {@code set} has had no earlier writes. */
+    boolean hasJoinedSince(ReplicaSet set, long sinceNanos) {
+        return set.startEpoch() >= tailsStartEpoch && tailsStartNanos - sinceNanos > 0;
     }
 
     boolean isInRound() {

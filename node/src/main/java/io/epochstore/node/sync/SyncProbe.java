@@ -61,6 +61,8 @@ final class SyncProbe {
     /** The map of the request, with the {@code DOWN} nodes as {@code FAILED}: a retire asks for a cover without them. */
     private final ClusterMap map;
 
+    private final SetStarts setStarts;
+
     /** For each partition without a cover yet, the nodes whose blobs this node holds, each with the first epoch of those. */
     private final Map<Integer, Map<Integer, Long>> pulledLogsByPartition = new HashMap<>();
 
@@ -68,7 +70,8 @@ final class SyncProbe {
     private final Set<Integer> syncedPartitions = new TreeSet<>();
     private boolean isFinished;
 
-    private SyncProbe(NodeContext context, BlobFetcher fetcher, Consumer<Response> responder) {
+    private SyncProbe(NodeContext context, BlobFetcher fetcher, SetStarts setStarts, Consumer<Response> responder) {
+        this.setStarts = setStarts;
         this.context = context;
         this.fetcher = fetcher;
         this.responder = responder;
@@ -80,12 +83,13 @@ final class SyncProbe {
             NodeContext context,
             BlobFetcher fetcher,
             MissedWriteForwarder forwarder,
+            AssignedPartitions assignedPartitions,
             SyncPartitions request,
             Consumer<Response> responder) {
         LocalView view = context.view();
         view.awaitEpoch(request.epoch(), () -> {
             if (view.isAtLeast(request.epoch())) {
-                new SyncProbe(context, fetcher, responder)
+                new SyncProbe(context, fetcher, assignedPartitions.getSetStarts(), responder)
                         .startPulls(
                                 request.partitions(),
                                 forwarder.streamPendingPartitions().collect(Collectors.toSet()));
@@ -153,9 +157,7 @@ final class SyncProbe {
     }
 
     private Stream<ReplicaSet> streamOwnSets(int partition) {
-        Assignment assignment = map.getAssignment(partition);
-        return Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
-                .filter(set -> set.contains(self.id()));
+        return map.getAssignment(partition).listSets().stream().filter(set -> set.contains(self.id()));
     }
 
     private void sendPull(int peerId, Queue<Pull> queue) {
@@ -268,8 +270,8 @@ final class SyncProbe {
         IntPredicate hasWholeLog = id -> firstEpochsByNodeId.getOrDefault(id, UNKNOWN_EPOCH) == 0;
         if (isJoining(partition)) {
             return streamOwnSets(partition).allMatch(set -> {
-                IntPredicate listsWrites =
-                        id -> firstEpochsByNodeId.getOrDefault(id, UNKNOWN_EPOCH) <= set.startEpoch();
+                IntPredicate listsWrites = id ->
+                        firstEpochsByNodeId.getOrDefault(id, UNKNOWN_EPOCH) <= setStarts.getFirstEpoch(partition, set);
                 return CoverRule.findClause(map, assignment, set, listsWrites) == CoverRule.Clause.TWO_INTACT_MEMBERS
                         || CoverRule.findClause(map, assignment, set, hasWholeLog) != null;
             });

@@ -19,6 +19,7 @@ public final class SyncService {
     private static final double FILLED_READ_SHARE = 0.9;
 
     private final NodeContext context;
+    private final AssignedPartitions assignedPartitions = new AssignedPartitions();
     private final RepairThrottle fetchThrottle;
     private final RepairThrottle urgentVerificationThrottle;
     private final RepairThrottle backgroundVerificationThrottle;
@@ -44,7 +45,6 @@ public final class SyncService {
      */
     public SyncService(NodeContext context, Predicate<Digest> isReceiving, Runnable reportListener) {
         this.context = context;
-        var assignedPartitions = new AssignedPartitions();
         context.view().addListener(map -> assignedPartitions.update(context.view()));
         fetchThrottle = new RepairThrottle(context.loop(), context.view());
         urgentVerificationThrottle = RepairThrottle.createUrgent(context.loop(), context.view());
@@ -56,7 +56,7 @@ public final class SyncService {
         fetcher = new BlobFetcher(context, fetchThrottle, urgentVerifier, unavailableBlobs, isReceiving);
         logServer = new LogServer(context, assignedPartitions);
         announcer = new LogAnnouncer(context, assignedPartitions);
-        lagDetector = new LagDetector(context, isReceiving);
+        lagDetector = new LagDetector(context, assignedPartitions, isReceiving);
         puller = new LogPuller(context, assignedPartitions, fetcher, lagDetector, reportListener);
 
         forwarder = new MissedWriteForwarder(context, assignedPartitions, fetcher);
@@ -108,7 +108,7 @@ public final class SyncService {
             case SyncRequest.FetchBlobs fetch -> logServer.handleFetch(fetch, responder);
             case SyncRequest.ConfirmHeld confirm -> confirmer.handleConfirm(confirm, responder);
             case SyncRequest.SyncPartitions sync ->
-                SyncProbe.handleRequest(context, fetcher, forwarder, sync, responder);
+                SyncProbe.handleRequest(context, fetcher, forwarder, assignedPartitions, sync, responder);
             case SyncRequest.AnnounceLogs announcement -> {
                 puller.handleAnnouncement(announcement);
                 responder.accept(Response.DONE);

@@ -36,6 +36,8 @@ final class TailStarts {
     record Start(LogPosition position, long firstEpoch) {
         /** The first epoch of a tail that proves nothing. */
         static final long UNKNOWN_EPOCH = Long.MAX_VALUE;
+
+        static final Start WHOLE_LOG = new Start(LogPosition.START, 1);
     }
 
     private final NodeContext context;
@@ -89,7 +91,10 @@ final class TailStarts {
             return start;
         }
         LogPosition logEnd = context.store().getLogEnd(partition);
-        LogPosition position = logEnd.equals(LogPosition.START) ? logEnd : replicatedPositions.get(partition);
+        if (logEnd.equals(LogPosition.START)) {
+            return Start.WHOLE_LOG;
+        }
+        LogPosition position = replicatedPositions.get(partition);
         return position == null ? new Start(logEnd, Start.UNKNOWN_EPOCH) : new Start(position, recordedEpoch + 1);
     }
 
@@ -116,8 +121,12 @@ final class TailStarts {
         Start start = getOrCreateStart(partition, substituteId);
         LogPosition stored = context.store().getCursor(partition, ~substituteId);
         if (!stored.equals(LogPosition.START)) {
-            // A position from before a restart may have been the log's end.
-            return stored.equals(toCursor(start.position())) ? start : new Start(stored, Start.UNKNOWN_EPOCH);
+            if (stored.equals(toCursor(start.position()))) {
+                return start;
+            }
+            // A position from before a restart may have been the log's end, which omits nothing only if the log was
+            // empty.
+            return stored.equals(EMPTY_LOG_END) ? Start.WHOLE_LOG : new Start(stored, Start.UNKNOWN_EPOCH);
         }
         if (substituteId != context.view().getSelf().id()) {
             context.store().setCursor(partition, ~substituteId, toCursor(start.position()));

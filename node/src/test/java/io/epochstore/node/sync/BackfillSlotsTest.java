@@ -65,7 +65,7 @@ class BackfillSlotsTest extends SyncTestBase {
                         () -> new PartitionSync(PARTITION, 0, ledger.getMap().getAssignment(PARTITION)))
                 .limit(count)
                 .toList();
-        partitions.forEach(partition -> partition.update(ledger.getMap()));
+        partitions.forEach(partition -> partition.update(ledger.getMap(), 0));
         partitions.forEach(slots::addCandidate);
         return partitions;
     }
@@ -73,7 +73,7 @@ class BackfillSlotsTest extends SyncTestBase {
     /** Only {@code partition} adopts the map in which {@code nodeId} is {@code DOWN}. */
     private void removeLiveCopy(PartitionSync partition, int nodeId) {
         changeNode(nodeId, node -> node.withHealth(NodeHealth.DOWN));
-        partition.update(ledger.getMap());
+        partition.update(ledger.getMap(), 0);
         slots.refreshPriority(partition);
     }
 }
