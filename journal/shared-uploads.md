@@ -24,7 +24,7 @@ it hashes them itself.
 
 **Only uploads to one namespace share a file.** At first all did. A gateway commits before it hashes, so wrong content that had skipped another namespace's right chunks was refused with `DIGEST_MISMATCH`,
 and yet left a claim, which kept the blob and counted toward the quota. Refusing the commit of a file with other contributors would instead have made any two concurrent gateway uploads start again.
-Within one namespace, two uploads that are wrong in different chunks can still assemble the right blob. Both are refused, and the blob is stored, as that of any failed write may be.
+Within one namespace, two uploads that were wrong in different chunks could still assemble the right blob, so a write now [hashes its content before such a commit](bugs/wrong-upload-gains-claim.md).
 
 ## Effect
 

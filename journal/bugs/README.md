@@ -25,7 +25,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [leader-disk-stall-fails-misses](leader-disk-stall-fails-misses.md)
 - [node-restart-ends-not-found-answers](node-restart-ends-not-found-answers.md)
 - [range-read-returns-wrong-bytes](range-read-returns-wrong-bytes.md)
+- [expiry-during-download](expiry-during-download.md)
 - [read-beside-write-fails](read-beside-write-fails.md)
+- [wrong-upload-gains-claim](wrong-upload-gains-claim.md)
 - [repeated-download-returns-wrong-bytes](repeated-download-returns-wrong-bytes.md)
 - [replicas-acknowledge-known-stale-epoch](replicas-acknowledge-known-stale-epoch.md)
 - [retire-refused-after-declared-loss](retire-refused-after-declared-loss.md)

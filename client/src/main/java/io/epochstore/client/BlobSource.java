@@ -49,12 +49,12 @@ public interface BlobSource {
         return false;
     }
 
-    /** False if no one has compared the content with the write's digest. A replica's copy then joins no namespace without it. */
+    /** False if no one has compared the content with the write's digest. It then adds or renews no claim until someone has. */
     default boolean isTrusted() {
         return true;
     }
 
-    /** Called when a replica has received the whole content from this source, and has found that it matches the digest. */
+    /** Called when a replica or the client has hashed the whole content of this source, and has found that it matches the digest. */
     default void recordVerification() {}
 
     /** Reads up to {@link Limits#CHUNK_BYTES}. Calls {@code callback} once, on the loop, possibly before it returns. */

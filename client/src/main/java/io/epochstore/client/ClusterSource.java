@@ -45,6 +45,7 @@ final class ClusterSource implements BlobSource {
     private @Nullable Peer verifiedPeer;
 
     private long verifiedRecordIndex;
+    private boolean isAbsent;
 
     ClusterSource(OperationContext context, Digest digest, long size, @Nullable Peer holder, Check check) {
         this.context = context;
@@ -62,9 +63,17 @@ final class ClusterSource implements BlobSource {
                 : new ClusterSource(context, digest, found.size(), holder, Check.EVERY_READ);
     }
 
-    static Failed createDisappearedError(Digest digest) {
+    /** Whether the read of a chunk has proven that the blob is not saved (P6). */
+    boolean isAbsent() {
+        return isAbsent;
+    }
+
+    private Failed recordAbsence() {
+        isAbsent = true;
         return new Failed(
-                ErrorCode.UNAVAILABLE, "the only copy of digest=%s disappeared during the transfer".formatted(digest));
+                ErrorCode.UNAVAILABLE,
+                "digest=%s was removed during the transfer: it has expired, was deleted or purged, or was never saved"
+                        .formatted(digest));
     }
 
     @Override
@@ -95,7 +104,7 @@ final class ClusterSource implements BlobSource {
             callback.accept(
                     switch (result) {
                         case GetResult.Found found -> new ChunkResult.Chunk(found.payload());
-                        case GetResult.NotFound _ -> createDisappearedError(digest);
+                        case GetResult.NotFound _ -> recordAbsence();
 
                         case Failed error -> error;
                     });

@@ -41,6 +41,7 @@ final class Download {
     private TransferQueue.@Nullable Permit permit;
     private long size;
     private long writtenBytes;
+    private boolean hasWrittenChunk;
     private boolean hasDigestMismatch;
     private boolean isVerifiedByNodes;
 
@@ -142,11 +143,13 @@ final class Download {
             if (result instanceof GetResult.Found found && found.size() == size) {
                 ClusterSource source = createSource(holder, chooseFirstCheck());
                 source.lendFirstChunk(found.payload(), () -> acquirePermit(source, context.loop.readNanos(), null));
+            } else if (result instanceof GetResult.Found found) {
+                finish(new Failed(
+                        ErrorCode.DAMAGED_COPY,
+                        "replicas report size=%d and size=%d for digest=%s"
+                                .formatted(size, found.size(), range.digest())));
             } else {
-                finish(
-                        result instanceof Failed failure
-                                ? failure
-                                : ClusterSource.createDisappearedError(range.digest()));
+                reportResult(result);
             }
         });
     }
@@ -218,11 +221,21 @@ final class Download {
             if (hasDigestMismatch && source instanceof RemoteCacheSource caches) {
                 caches.reportDamage();
             }
-            if (!hasDigestMismatch || !tryOtherReplica(replicas)) {
+            if (error != null && !hasDigestMismatch && replicas.isAbsent()) {
+                handleAbsence(error);
+            } else if (!hasDigestMismatch || !tryOtherReplica(replicas)) {
                 finish(error);
             }
         });
         return pipeline;
+    }
+
+    /** "Not found" leaves a sink untouched. Cached chunks would make each retry fail in the same way. */
+    private void handleAbsence(Failed error) {
+        if (cache != null) {
+            cache.discardChunks();
+        }
+        reportResult(hasWrittenChunk ? error : new GetResult.NotFound());
     }
 
     private void writeHashedChunk(DownloadVerifier verifier, Payload content, Consumer<@Nullable Failed> written) {
@@ -237,6 +250,7 @@ final class Download {
     }
 
     private void writeChunk(Payload content, Consumer<@Nullable Failed> written) {
+        hasWrittenChunk = true;
         if (needsPermit) {
             context.downloads.recordProgress();
         }
@@ -278,9 +292,13 @@ final class Download {
     }
 
     private void finish(@Nullable Failed error) {
+        reportResult(error == null ? new GetResult.Found(size, Payload.EMPTY) : error);
+    }
+
+    private void reportResult(GetResult result) {
         if (permit != null) {
             permit.release();
         }
-        callback.accept(error == null ? new GetResult.Found(size, Payload.EMPTY) : error);
+        callback.accept(result);
     }
 }

@@ -377,7 +377,7 @@ final class ExistenceCheck extends LookupOperation {
             if (result instanceof GetResult.Found found) {
                 WriteOperation.startWrite(
                         context,
-                        new WriteTarget(namespaceName, entry.digest, true),
+                        new WriteTarget(namespaceName, entry.digest, true, true),
                         ClusterSource.createSource(context, entry.digest, found, holder),
                         WriteOperation.NEWEST_EPOCH,
                         written -> endCompletion(

@@ -115,7 +115,7 @@ public final class ProtocolClient {
             Consumer<PutResult> completion = countCall(callback);
             transfers.computeDigest(
                     source,
-                    digest -> startWrite(digest, source, completion),
+                    digest -> startWrite(digest, true, source, completion),
                     error -> failWrite(source, error, completion));
         }
     }
@@ -138,7 +138,7 @@ public final class ProtocolClient {
     public void put(Digest digest, BlobSource source, Consumer<PutResult> callback) {
         Objects.requireNonNull(digest, "digest");
         if (admitWrite(source, callback)) {
-            startWrite(digest, source, countCall(callback));
+            startWrite(digest, false, source, countCall(callback));
         }
     }
 
@@ -149,7 +149,7 @@ public final class ProtocolClient {
             failWrite(source, new Failed(ErrorCode.INVALID_REQUEST, "epoch=%d is negative".formatted(epoch)), callback);
         } else if (admitWrite(source, callback)) {
             WriteOperation.startWrite(
-                    context, new WriteTarget(namespaceName, digest, false), source, epoch, countCall(callback));
+                    context, new WriteTarget(namespaceName, digest, false, false), source, epoch, countCall(callback));
         }
     }
 
@@ -289,8 +289,8 @@ public final class ProtocolClient {
                 .orElseThrow();
     }
 
-    private void startWrite(Digest digest, BlobSource source, Consumer<PutResult> callback) {
-        var target = new WriteTarget(namespaceName, digest, false);
+    private void startWrite(Digest digest, boolean isDigestComputed, BlobSource source, Consumer<PutResult> callback) {
+        var target = new WriteTarget(namespaceName, digest, false, isDigestComputed);
         if (config.forwardsWrites()) {
             ForwardedWrite.startWrite(context, target, source, callback);
         } else {

@@ -43,6 +43,7 @@ final class ReplicaWrite extends WriteSequence {
     private boolean isRetry;
     private boolean hasSentPut;
     private boolean isCommitPending;
+    private boolean needsHash;
     private long acknowledgedEpoch = -1;
     private long staleEpoch = -1;
 
@@ -166,7 +167,9 @@ final class ReplicaWrite extends WriteSequence {
             releaseBacklog();
             peer = newestPeer;
         }
-        if (isStagedCommitNext() && !operation.mayCommitUpload(this)) {
+        // The chunks of another upload may have replaced wrong ones of this write.
+        if (((needsHash || isStagedCommitNext()) && !operation.tryVerifyContent())
+                || (isStagedCommitNext() && !operation.mayCommitUpload(this))) {
             state = State.IDLE;
             return;
         }
@@ -225,8 +228,9 @@ final class ReplicaWrite extends WriteSequence {
                 operation.digest,
                 uploadId,
                 Math.max(0, acknowledgedEpoch),
-                !operation.target.isRenewal() && operation.source.isTrusted(),
-                requestPartitionEpoch);
+                !operation.target.isRenewal() && operation.isContentTrusted(),
+                requestPartitionEpoch,
+                !operation.isContentTrusted());
         isCommitPending = true;
         peer.sendRequest(commit.getLane(), commit, computeCommitTimeoutNanos(), response -> {
             isCommitPending = false;
@@ -250,6 +254,11 @@ final class ReplicaWrite extends WriteSequence {
                 window.releaseSlots((int) size);
             });
         });
+    }
+
+    @Override
+    void recordVerification() {
+        operation.recordVerification();
     }
 
     @Override
@@ -308,7 +317,7 @@ final class ReplicaWrite extends WriteSequence {
                             pendingPut = null;
                             recordPutResponse(response);
                             if (response instanceof Stored) {
-                                operation.source.recordVerification();
+                                recordVerification();
                             }
                             handleWriteResponse(response);
                             releaseBuffer.run();
@@ -332,6 +341,11 @@ final class ReplicaWrite extends WriteSequence {
             acknowledgedEpoch = attemptEpoch;
             recordStored();
             operation.handleAcknowledgment(this, Math.max(stored.epoch(), requestEpoch));
+        } else if (!needsHash && response instanceof Failure failure && failure.code() == ErrorCode.HASH_NEEDED) {
+            state = State.IDLE;
+            needsHash = true;
+            isRetry = false;
+            operation.advance();
         } else if (acceptContentNeeded(response)) {
             state = State.IDLE;
             wasAbsent = true;

@@ -222,7 +222,7 @@ final class StagedUpload {
                         instanceof Response.UploadWindow(long stagedOffset, long grantedOffset, boolean isShared)) {
                     recordProgress(stagedOffset);
                     if (stagedOffset == source.getSize() && !isShared) {
-                        source.recordVerification();
+                        sequence.recordVerification();
                     }
                     // Behind another upload of the blob, this window ends, and the next begins at the staged offset.
                     if (stagedOffset <= nextOffset) {

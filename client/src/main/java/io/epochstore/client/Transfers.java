@@ -42,27 +42,29 @@ final class Transfers {
         });
     }
 
-    /** Hashes {@code source} off the loop. */
-    void computeDigest(BlobSource source, Consumer<Digest> onDigest, Consumer<Failed> onError) {
+    /** Hashes {@code source} off the loop. Returns an action that stops this without a callback. */
+    Runnable computeDigest(BlobSource source, Consumer<Digest> onDigest, Consumer<Failed> onError) {
         TransferQueue.Permit permit = context.hashPasses.createPermit(source.getSize(), 1);
-        permit.acquire(() -> {
-            ChunkHasher hasher = new ChunkHasher(context.loop);
-            new ChunkPipeline(
-                            context,
-                            source,
-                            hasher::addChunk,
-                            (_, written) -> written.accept(null),
-                            context.readAhead.createBudget(),
-                            1)
-                    .start(0, source.getSize(), error -> {
-                        permit.release();
-                        if (error == null) {
-                            onDigest.accept(hasher.computeDigest());
-                        } else {
-                            onError.accept(error);
-                        }
-                    });
-        });
+        var hasher = new ChunkHasher(context.loop);
+        var pipeline = new ChunkPipeline(
+                context,
+                source,
+                hasher::addChunk,
+                (_, written) -> written.accept(null),
+                context.readAhead.createBudget(),
+                1);
+        permit.acquire(() -> pipeline.start(0, source.getSize(), error -> {
+            permit.release();
+            if (error == null) {
+                onDigest.accept(hasher.computeDigest());
+            } else {
+                onError.accept(error);
+            }
+        }));
+        return () -> {
+            pipeline.cancel();
+            permit.release();
+        };
     }
 
     private Download createArrayDownload(BlobRange range, Consumer<GetResult> callback) {

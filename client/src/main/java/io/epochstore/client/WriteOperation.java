@@ -68,6 +68,10 @@ final class WriteOperation extends ClientOperation {
 
     private boolean isReported;
     private boolean hasFailedReplica;
+    private boolean isContentVerified;
+
+    /** Set while the content is being hashed. */
+    private @Nullable Runnable hashCanceller;
 
     private WriteOperation(
             OperationContext context,
@@ -79,6 +83,7 @@ final class WriteOperation extends ClientOperation {
         this.target = target;
         digest = target.digest();
         this.source = source;
+        isContentVerified = target.isDigestComputed();
         this.fixedEpoch = fixedEpoch;
         this.callback = callback;
         admission = new WriteAdmission(this, source.getSize());
@@ -182,6 +187,9 @@ final class WriteOperation extends ClientOperation {
     /** The time counts from the last progress of an upload, so that a write in a queue that moves does not time out. */
     @Override
     long getDeadlineNanos() {
+        if (hashCanceller != null) {
+            recordUploadProgress(context.loop.readNanos());
+        }
         for (ReplicaWrite replica : replicas) {
             StagedUpload upload = replica.findUpload();
             if (upload != null) {
@@ -229,6 +237,45 @@ final class WriteOperation extends ClientOperation {
             hasRefusal |= other.lacksSpace();
         }
         return !hasRefusal;
+    }
+
+    /** Whether the content may add or renew a claim without being sent. */
+    boolean isContentTrusted() {
+        return isContentVerified || source.isTrusted();
+    }
+
+    /** Called once a replica or this client has compared the whole content with the digest. */
+    void recordVerification() {
+        isContentVerified = true;
+        source.recordVerification();
+    }
+
+    /** Returns whether the content is known to match the digest. If not, hashes it, and then advances or aborts the write. */
+    boolean tryVerifyContent() {
+        if (!isContentVerified && hashCanceller == null) {
+            // The source may fail a read at once, and the write must not end within a replica's step.
+            hashCanceller = context.loop.schedule(0, this::hashContent)::cancel;
+        }
+        return isContentVerified;
+    }
+
+    private void hashContent() {
+        hashCanceller = new Transfers(context)
+                .computeDigest(
+                        source,
+                        contentDigest -> {
+                            hashCanceller = null;
+                            if (contentDigest.equals(digest)) {
+                                recordVerification();
+                                recordUploadProgress(context.loop.readNanos());
+                                advance();
+                            } else {
+                                abort(new Failed(
+                                        ErrorCode.DIGEST_MISMATCH,
+                                        "the content has digest=%s, expected %s".formatted(contentDigest, digest)));
+                            }
+                        },
+                        this::abort);
     }
 
     UploadBarrier getUploadBarrier() {
@@ -392,7 +439,7 @@ final class WriteOperation extends ClientOperation {
 
     /** Ends a saved write, or one that may not be retried, once no writable member has an attempt in progress. */
     private void finishIfIdle(Route route, long epoch) {
-        boolean isInProgress = false;
+        boolean isInProgress = hashCanceller != null;
         for (ReplicaWrite replica : replicas) {
             if (!route.isWritable(replica.getPeer())) {
                 replica.cancelAttempt();
@@ -418,6 +465,9 @@ final class WriteOperation extends ClientOperation {
 
     private void finish() {
         markFinished();
+        if (hashCanceller != null) {
+            hashCanceller.run();
+        }
         admission.leaveQueues();
         replicas.forEach(ReplicaWrite::release);
         source.close();

@@ -65,6 +65,9 @@ abstract class WriteSequence {
      */
     abstract void handleUploadEnd(@Nullable Failed error, boolean hasNodeFailed);
 
+    /** Called when the node has received the whole content from this sequence, and has found that it matches the digest. */
+    void recordVerification() {}
+
     /** Permits sharing until that has failed once. See {@link BlobRequest.OpenUpload#mayShare}. */
     final void permitSharedUpload(long namespaceId) {
         mayShareUpload = true;

@@ -10,8 +10,9 @@ import org.jspecify.annotations.Nullable;
  * What a write saves, and where.
  *
  * @param isRenewal whether it completes an existence check, and so must not add a replica's own copy to the namespace (R2)
+ * @param isDigestComputed whether the content is known to have the digest, and not only declared to
  */
-record WriteTarget(String namespaceName, Digest digest, boolean isRenewal) {
+record WriteTarget(String namespaceName, Digest digest, boolean isRenewal, boolean isDigestComputed) {
     /** Returns the namespace, or null if {@code map} refuses the write. */
     @Nullable
     Namespace findNamespace(ClusterMap map) {

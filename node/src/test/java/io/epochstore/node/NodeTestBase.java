@@ -188,7 +188,7 @@ public abstract class NodeTestBase {
     }
 
     /** Returns sizes at which a few small blobs exercise sealing, hole punching and compaction. */
-    private static StoreOptions createStoreOptions(String nodeName) {
+    protected StoreOptions createStoreOptions(String nodeName) {
         return new StoreOptions(
                 ScriptedLedger.CLUSTER_ID,
                 nodeName,

@@ -121,6 +121,20 @@ class SharedUploadTest extends NodeTestBase {
         assertThat(countBlobFiles()).isZero();
     }
 
+    @Test
+    void refusesAWrongUploadThatCompletesTheRightChunksOfAnother() {
+        stageAndStall(content, 1);
+        content[0]++;
+
+        createClient().put(digest, content, results::add);
+        waitUntil(() -> !results.isEmpty());
+        scheduler.runFor(Duration.ofSeconds(2));
+
+        assertThat(results)
+                .allMatch(result -> result instanceof Failed failed && failed.code() == ErrorCode.DIGEST_MISMATCH);
+        assertThat(stores).allMatch(store -> store.listClaims(digest).isEmpty());
+    }
+
     private void stageAndStall(byte[] source, int chunkCount) {
         for (int nodeId = 0; nodeId < 3; nodeId++) {
             call(nodeId, new OpenUpload(STALLED_UPLOAD_ID, digest, source.length, true, Claim.DEFAULT_NAMESPACE_ID));

@@ -157,6 +157,8 @@ public sealed interface BlobRequest extends Request {
      * @param mayAddClaim whether the node's own copy may gain a claim of a namespace that has no live one. If not, the request
      *     only verifies and renews, as an existence check may (R2)
      * @param partitionEpoch as in {@link Put}
+     * @param isContentUnverified whether the sender has content that no one has compared with the digest yet. The request then changes no
+     *     claim, and fails with {@code HASH_NEEDED} where it would renew one
      */
     @Tag(13)
     record Commit(
@@ -166,8 +168,20 @@ public sealed interface BlobRequest extends Request {
             long uploadId,
             long verifiedEpoch,
             @Since(4) boolean mayAddClaim,
-            @Since(4) long partitionEpoch)
+            @Since(4) long partitionEpoch,
+            @Since(4) boolean isContentUnverified)
             implements Write, InNamespace {
+        public Commit(
+                long epoch,
+                long namespaceId,
+                Digest digest,
+                long uploadId,
+                long verifiedEpoch,
+                boolean mayAddClaim,
+                long partitionEpoch) {
+            this(epoch, namespaceId, digest, uploadId, verifiedEpoch, mayAddClaim, partitionEpoch, false);
+        }
+
         public Commit(
                 long epoch, long namespaceId, Digest digest, long uploadId, long verifiedEpoch, boolean mayAddClaim) {
             this(epoch, namespaceId, digest, uploadId, verifiedEpoch, mayAddClaim, 0);
@@ -319,9 +333,10 @@ public sealed interface BlobRequest extends Request {
      *
      * @param uploadId random and not 0
      * @param mayShare whether chunks of the blob from other uploads, or a copy that the node has by now, may count as staged. If the
-     *     whole then differs from the digest, a request fails with {@code CONTENT_NEEDED}, and the client starts again without sharing
-     * @param sharingNamespaceId the namespace of the later commit. Only its uploads share a file, or wrong content could gain a claim
-     *     from the chunks of another namespace
+     *     whole then differs from the digest, a request fails with {@code CONTENT_NEEDED}, and the client starts again without sharing.
+     *     Before it commits an upload that {@link Response.UploadWindow#isShared}, the client compares its own content with the digest
+     * @param sharingNamespaceId the namespace of the later commit. Only its uploads share a file, so that wrong content cannot
+     *     delay another namespace's upload
      */
     @Tag(19)
     record OpenUpload(

@@ -46,5 +46,8 @@ public enum ErrorCode {
     PURGED,
     /** The namespace is over its quota, and the blob is new to it. */
     @Since(4)
-    QUOTA_EXCEEDED
+    QUOTA_EXCEEDED,
+    /** The commit would renew a claim, and its content is unverified. Compare the content with the digest, and commit again. */
+    @Since(4)
+    HASH_NEEDED
 }

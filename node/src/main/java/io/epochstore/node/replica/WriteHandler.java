@@ -129,6 +129,14 @@ public final class WriteHandler {
                         claim,
                         acknowledger.beginAcknowledgment(
                                 digest, claim, context.view().getMapEpoch(), upload.getSize(), false, responder));
+            } else if (state == CopyState.DURABLE
+                    && isInNamespace
+                    && request.isContentUnverified()
+                    && context.store().getClaimState(digest, claim) != CopyState.DURABLE) {
+                responder.accept(context.view()
+                        .createFailure(
+                                ErrorCode.HASH_NEEDED,
+                                "unverified content cannot renew the claim of digest=" + digest));
             } else if (state == CopyState.DURABLE && (isInNamespace || request.mayAddClaim())) {
                 claimStoredCopy(request, claim, isInNamespace, responder);
             } else {

@@ -259,13 +259,13 @@ public final class Upload {
         source = newSource;
         service.startWrite(request, digest, newSource, result -> {
             if (newSource.equals(source)) {
-                handleWriteResult(result, newSource.isVerifiedByReplica());
+                handleWriteResult(result, newSource.isVerifiedByWrite());
             }
         });
     }
 
-    private void handleWriteResult(PutResult result, boolean isVerifiedByReplica) {
-        if (state == State.SAVING && (isVerifiedByReplica || buffer.isHashing())) {
+    private void handleWriteResult(PutResult result, boolean isVerifiedByWrite) {
+        if (state == State.SAVING && (isVerifiedByWrite || buffer.isHashing())) {
             // The source stays open, since the third copy continues in the background.
             releaseResources();
             reportResult(result);

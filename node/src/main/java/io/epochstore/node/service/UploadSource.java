@@ -20,7 +20,7 @@ final class UploadSource implements BlobSource {
     private final List<PendingRead> pendingReads = new ArrayList<>();
     private final boolean isTrusted;
     private boolean isComplete;
-    private boolean isVerifiedByReplica;
+    private boolean isVerifiedByWrite;
     private boolean isAborted;
 
     UploadSource(UploadBuffer buffer, long size, boolean isTrusted, Runnable onClosed) {
@@ -61,11 +61,11 @@ final class UploadSource implements BlobSource {
 
     @Override
     public void recordVerification() {
-        isVerifiedByReplica = true;
+        isVerifiedByWrite = true;
     }
 
-    boolean isVerifiedByReplica() {
-        return isVerifiedByReplica;
+    boolean isVerifiedByWrite() {
+        return isVerifiedByWrite;
     }
 
     /** Called once the content has the expected size and, if it is being hashed, the expected digest. */

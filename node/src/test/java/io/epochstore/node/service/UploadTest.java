@@ -259,6 +259,45 @@ class UploadTest extends ServiceTestBase {
         assertThat(stores).allMatch(store -> store.findClaim(digest, namespace.id()) == null);
     }
 
+    /** The stalled upload has the right first chunk, and the other one all later chunks. */
+    @ParameterizedTest
+    @ValueSource(ints = {2 << 20, BLOB_BYTES})
+    void wrongContentStoresNothingWithTheChunksOfAnotherUpload(int size) {
+        byte[] content = createContent(size);
+        Digest digest = Digest.compute(content);
+        stageFirstChunk(digest, content);
+        content[0]++;
+
+        assertFails(startUpload(new UploadRequest(digest, size, null), content), ErrorCode.DIGEST_MISMATCH);
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(stores).allMatch(store -> store.listClaims(digest).isEmpty());
+
+        content[0]--;
+        assertSaves(startPut(content));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100_000, 2 << 20, BLOB_BYTES, 2 * BLOB_BYTES})
+    void onlyRightContentRenewsAClaim(int size) {
+        byte[] content = createContent(size);
+        Digest digest = saveUnscrubbedBlob(content);
+        Namespace renewedNamespace = Namespace.INITIAL_DEFAULT.withOpenGeneration(ledger.getEpoch() + 1);
+        ledger.publishNamespace(renewedNamespace);
+        scheduler.runFor(Duration.ofSeconds(3));
+        sentRequests.clear();
+
+        assertFails(startUpload(new UploadRequest(digest, size, null), createContent(size)), ErrorCode.DIGEST_MISMATCH);
+        assertThat(stores).noneMatch(store -> store.listClaims(digest).contains(renewedNamespace.getOpenClaim()));
+
+        TestWriter writer = startPut(content);
+        assertSaves(writer);
+        assertThat(((PutResult.Saved) writer.result).wasAlreadySaved()).isTrue();
+        assertThat(stores)
+                .filteredOn(store -> store.listClaims(digest).contains(renewedNamespace.getOpenClaim()))
+                .hasSizeGreaterThanOrEqualTo(2);
+        assertThat(sentRequests).noneMatch(request -> request instanceof Put || request instanceof StageChunk);
+    }
+
     /** The largest size is spooled, and so streams while it is hashed. */
     @ParameterizedTest
     @ValueSource(ints = {100_000, 2 << 20, BLOB_BYTES, 2 * BLOB_BYTES})
@@ -348,8 +387,8 @@ class UploadTest extends ServiceTestBase {
     /** Begins a shared upload in {@code default} on each replica. */
     private void stageFirstChunk(Digest digest, byte[] content) {
         for (int nodeId = 0; nodeId < 3; nodeId++) {
-            call(nodeId, new OpenUpload(7, digest, BLOB_BYTES, true, Claim.DEFAULT_NAMESPACE_ID));
-            call(nodeId, new StageChunk(7, digest, BLOB_BYTES, 0, Arrays.copyOf(content, Limits.CHUNK_BYTES)));
+            call(nodeId, new OpenUpload(7, digest, content.length, true, Claim.DEFAULT_NAMESPACE_ID));
+            call(nodeId, new StageChunk(7, digest, content.length, 0, Arrays.copyOf(content, Limits.CHUNK_BYTES)));
         }
     }
 
