@@ -17,6 +17,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [empty-blob-present-but-not-found](empty-blob-present-but-not-found.md)
 - [existence-check-counts-corrupt-copy](existence-check-counts-corrupt-copy.md)
 - [find-missing-blobs-ignores-size](find-missing-blobs-ignores-size.md)
+- [expiry-during-download](expiry-during-download.md)
 - [find-missing-omits-absent-digests](find-missing-omits-absent-digests.md)
 - [forgotten-retired-nodes-save-blobs](forgotten-retired-nodes-save-blobs.md)
 - [frozen-replicas-acknowledge-upload](frozen-replicas-acknowledge-upload.md)
@@ -25,15 +26,14 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [leader-disk-stall-fails-misses](leader-disk-stall-fails-misses.md)
 - [node-restart-ends-not-found-answers](node-restart-ends-not-found-answers.md)
 - [range-read-returns-wrong-bytes](range-read-returns-wrong-bytes.md)
-- [expiry-during-download](expiry-during-download.md)
 - [read-beside-write-fails](read-beside-write-fails.md)
-- [wrong-upload-gains-claim](wrong-upload-gains-claim.md)
 - [repeated-download-returns-wrong-bytes](repeated-download-returns-wrong-bytes.md)
 - [replicas-acknowledge-known-stale-epoch](replicas-acknowledge-known-stale-epoch.md)
 - [retire-refused-after-declared-loss](retire-refused-after-declared-loss.md)
 - [slow-leader-disk-fails-misses](slow-leader-disk-fails-misses.md)
 - [two-old-disks-answer-not-found](two-old-disks-answer-not-found.md)
 - [unsaved-large-blob-blocks-partition](unsaved-large-blob-blocks-partition.md)
+- [wrong-upload-gains-claim](wrong-upload-gains-claim.md)
 
 ## Copy counts and "safe to stop"
 
