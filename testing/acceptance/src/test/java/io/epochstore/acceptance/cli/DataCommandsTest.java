@@ -33,7 +33,7 @@ class DataCommandsTest {
 
     @BeforeAll
     static void startCluster() {
-        FIXTURE.startCluster(ClusterFixture.createOptions());
+        FIXTURE.startCluster(ClusterFixture.createC1Options());
     }
 
     @Test

@@ -47,8 +47,10 @@ class MirrorTest {
 
     @BeforeAll
     static void startCluster() {
-        FIXTURE.startCluster(
-                ClusterFixture.createOptions().setNodeCount(3).setLedgerCount(1).setTlsEnabled(true));
+        FIXTURE.startCluster(ClusterFixture.createC1Options()
+                .setNodeCount(3)
+                .setLedgerCount(1)
+                .setTlsEnabled(true));
     }
 
     @BeforeEach

@@ -36,7 +36,7 @@ class NamespaceCommandsTest {
 
     @BeforeEach
     void startCluster() {
-        fixture.startCluster(ClusterFixture.createOptions().setLedgerCount(1).putSetting("retention_tick", "200ms"));
+        fixture.startCluster(ClusterFixture.createC1Options().setLedgerCount(1).putSetting("retention_tick", "200ms"));
         runCli("namespace", "create", "show");
     }
 

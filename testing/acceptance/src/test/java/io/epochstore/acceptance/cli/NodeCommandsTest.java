@@ -28,7 +28,7 @@ class NodeCommandsTest {
     @Test
     void addsDrainsAndRetiresNodes() {
         LocalCluster cluster = fixture.startCluster(
-                ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+                ClusterFixture.createC1Options().setNodeCount(3).setRackCount(3));
         List<Digest> digests = putBlobs();
 
         CommandResult refusal =
@@ -69,7 +69,7 @@ class NodeCommandsTest {
 
     @Test
     void patchesEveryNodeAndStopsAtAFailingCommand() throws IOException {
-        LocalCluster cluster = fixture.startCluster(ClusterFixture.createOptions());
+        LocalCluster cluster = fixture.startCluster(ClusterFixture.createC1Options());
         List<Digest> digests = putBlobs();
         List<Long> oldPids =
                 cluster.getManifest().nodes().stream().map(ProcessEntry::pid).toList();
@@ -103,7 +103,7 @@ class NodeCommandsTest {
     @Test
     void reportsATimeoutAndTheLossOfTheQuorum() {
         LocalCluster cluster =
-                fixture.startCluster(ClusterFixture.createOptions().putSetting("repair_node_rate", "1KiB"));
+                fixture.startCluster(ClusterFixture.createC1Options().putSetting("repair_node_rate", "1KiB"));
         putBlobs();
 
         fixture.runCli("node", "drain", "--rack", "rack-1", "--timeout", "1s").assertFailure(5, "which continues");

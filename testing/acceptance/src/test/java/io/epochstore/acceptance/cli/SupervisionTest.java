@@ -32,7 +32,7 @@ class SupervisionTest {
     @BeforeEach
     void startCluster() {
         manifest = fixture.startCluster(
-                        ClusterFixture.createOptions().setNodeCount(3).setLedgerCount(1))
+                        ClusterFixture.createC1Options().setNodeCount(3).setLedgerCount(1))
                 .getManifest();
         diskDirectory = fixture.getScratchDirectory().resolve("disk");
         logFile = fixture.getScratchDirectory().resolve("host.log");

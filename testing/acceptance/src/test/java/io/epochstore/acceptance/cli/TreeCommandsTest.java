@@ -48,8 +48,10 @@ class TreeCommandsTest {
 
     @BeforeAll
     static void startCluster() {
-        FIXTURE.startCluster(
-                ClusterFixture.createOptions().setNodeCount(3).setLedgerCount(1).setTlsEnabled(true));
+        FIXTURE.startCluster(ClusterFixture.createC1Options()
+                .setNodeCount(3)
+                .setLedgerCount(1)
+                .setTlsEnabled(true));
     }
 
     @BeforeEach

@@ -33,10 +33,8 @@ class ActionsDashboardTest {
 
     @BeforeEach
     void signIn() throws IOException {
-        cluster = fixture.startCluster(ClusterFixture.createOptions()
-                .setLedgerCount(1)
-                .putSetting("down_timeout", "3s")
-                .addJvmOption("-XX:TieredStopAtLevel=1"));
+        cluster = fixture.startCluster(
+                ClusterFixture.createC1Options().setLedgerCount(1).putSetting("down_timeout", "3s"));
         URI url = ReverseProxy.startProxy(fixture, "ledger-1").getUrl("/");
         admin = fixture.addResource(new Browser());
         admin.signIn(url, cluster.getCredentials().readToken(Role.ADMIN), OPERATOR);

@@ -33,10 +33,8 @@ class DashboardTest {
     /** The steps share one cluster and one browser, since starting those takes most of the time. */
     @Test
     void observesAndChangesACluster() throws IOException {
-        cluster = fixture.startCluster(ClusterFixture.createOptions()
-                .setNodeCount(3)
-                .setTlsEnabled(true)
-                .addJvmOption("-XX:TieredStopAtLevel=1"));
+        cluster = fixture.startCluster(
+                ClusterFixture.createC1Options().setNodeCount(3).setTlsEnabled(true));
         browser = fixture.addResource(new Browser());
         Random random = new Random(1);
         for (int index = 0; index < 100; index++) {

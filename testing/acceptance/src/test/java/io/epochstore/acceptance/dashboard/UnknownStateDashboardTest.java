@@ -21,8 +21,8 @@ class UnknownStateDashboardTest {
 
     @Test
     void showsUnknownWhileItsMemberIsPausedDeadOrStale() {
-        LocalCluster cluster = fixture.startCluster(
-                ClusterFixture.createOptions().setNodeCount(3).addJvmOption("-XX:TieredStopAtLevel=1"));
+        LocalCluster cluster =
+                fixture.startCluster(ClusterFixture.createC1Options().setNodeCount(3));
         browser = fixture.addResource(new Browser());
         browser.signIn(
                 cluster.getManifest().ledger().getFirst().adminUrl(),

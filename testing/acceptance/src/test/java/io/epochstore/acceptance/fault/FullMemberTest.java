@@ -82,7 +82,7 @@ class FullMemberTest {
     }
 
     private void startCluster(int nodeCount) throws IOException {
-        fixture.startCluster(ClusterFixture.createOptions()
+        fixture.startCluster(ClusterFixture.createC1Options()
                 .setNodeCount(nodeCount)
                 .setRackCount(3)
                 .setLedgerCount(1)

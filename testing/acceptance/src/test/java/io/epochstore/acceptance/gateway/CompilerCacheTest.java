@@ -110,7 +110,7 @@ class CompilerCacheTest {
     }
 
     private static ClusterOptions createOptions() {
-        return ClusterFixture.createOptions().setNodeCount(5).setRackCount(5).setLedgerCount(1);
+        return ClusterFixture.createC1Options().setNodeCount(5).setRackCount(5).setLedgerCount(1);
     }
 
     private List<Digest> buildDuringFaults(String tool) throws IOException {

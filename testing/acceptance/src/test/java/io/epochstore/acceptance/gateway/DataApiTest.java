@@ -41,7 +41,7 @@ class DataApiTest {
 
     @BeforeAll
     static void startCluster() {
-        FIXTURE.startCluster(ClusterFixture.createOptions());
+        FIXTURE.startCluster(ClusterFixture.createC1Options());
         FIXTURE.getAdminClient().waitUntilSettled(ClusterFixture.TIMEOUT);
     }
 

@@ -29,7 +29,7 @@ class DiagnosticsTest {
 
     @BeforeAll
     static void startCluster() {
-        FIXTURE.startCluster(ClusterFixture.createOptions().setNodeCount(5).setRackCount(5));
+        FIXTURE.startCluster(ClusterFixture.createC1Options().setNodeCount(5).setRackCount(5));
     }
 
     @Test

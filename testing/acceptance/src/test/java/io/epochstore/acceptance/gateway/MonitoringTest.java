@@ -44,7 +44,7 @@ class MonitoringTest {
 
     @Test
     void processesExportEveryMetricThatRulesAndDocsName() throws IOException {
-        fixture.startCluster(ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+        fixture.startCluster(ClusterFixture.createC1Options().setNodeCount(3).setRackCount(3));
         new GatewayClient(fixture, "node-1").putBlob(GatewayClient.createContent(100));
         String nodeMetrics = scrapeMetrics("node-1");
         assertThat(nodeMetrics)
@@ -78,7 +78,7 @@ class MonitoringTest {
 
     @Test
     void readsFromTheGatewaysCachesCountAsTraffic() {
-        fixture.startCluster(ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+        fixture.startCluster(ClusterFixture.createC1Options().setNodeCount(3).setRackCount(3));
         var gateway = new GatewayClient(fixture, "node-1");
         int readCount = 200;
 
@@ -99,7 +99,7 @@ class MonitoringTest {
 
     @Test
     void trafficIncludesCacheEntriesAndTheRangesAndLatencyOfCachedReads() {
-        fixture.startCluster(ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+        fixture.startCluster(ClusterFixture.createC1Options().setNodeCount(3).setRackCount(3));
         var gateway = new GatewayClient(fixture, "node-1");
         var cache = new CacheClient(gateway);
 
@@ -139,7 +139,7 @@ class MonitoringTest {
     @Test
     void restartedNodeExportsNoEpochUntilItHasRegistered() {
         LocalCluster cluster = fixture.startCluster(
-                ClusterFixture.createOptions().setNodeCount(3).setRackCount(3));
+                ClusterFixture.createC1Options().setNodeCount(3).setRackCount(3));
         assertThat(listMetricNames(scrapeMetrics("node-1"))).contains("epochstore_node_epoch");
 
         cluster.killAll();

@@ -43,7 +43,7 @@ class NamespaceApiTest {
 
     @BeforeAll
     static void startCluster() {
-        FIXTURE.startCluster(ClusterFixture.createOptions().setLedgerCount(1).setTlsEnabled(true));
+        FIXTURE.startCluster(ClusterFixture.createC1Options().setLedgerCount(1).setTlsEnabled(true));
         List.of("a", "b", "listed")
                 .forEach(name -> runOperation(OperationRequest.ofNamespace(OperationType.CREATE_NAMESPACE, name)));
     }

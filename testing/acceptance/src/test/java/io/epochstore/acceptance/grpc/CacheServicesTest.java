@@ -71,7 +71,7 @@ class CacheServicesTest {
 
     @BeforeAll
     static void startCluster() {
-        FIXTURE.startCluster(ClusterFixture.createOptions().setTlsEnabled(true));
+        FIXTURE.startCluster(ClusterFixture.createC1Options().setTlsEnabled(true));
     }
 
     @Test

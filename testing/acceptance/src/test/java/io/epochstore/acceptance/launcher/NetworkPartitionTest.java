@@ -29,7 +29,7 @@ class NetworkPartitionTest {
     void cutsOffProcessesAndClientsUntilClosed() {
         assumeTrue(NetworkPartition.isSupported(), "partitions need root and nftables");
         LocalCluster cluster = fixture.startCluster(
-                ClusterFixture.createOptions().setPartitionable(true).putSetting("down_timeout", "2s"));
+                ClusterFixture.createC1Options().setPartitionable(true).putSetting("down_timeout", "2s"));
         AdminClient admin = cluster.getAdminClient();
         AdminClient minorityMember = fixture.addResource(cluster.createMemberClient("ledger-3"));
         InetAddress minorityAddress = NetworkPartition.getClientAddress(0);
@@ -55,7 +55,7 @@ class NetworkPartitionTest {
     void oneWayPartitionKeepsTheOppositeRequests() {
         assumeTrue(NetworkPartition.isSupported(), "partitions need root and nftables");
         LocalCluster cluster = fixture.startCluster(
-                ClusterFixture.createOptions().setNodeCount(3).setPartitionable(true));
+                ClusterFixture.createC1Options().setNodeCount(3).setPartitionable(true));
         Digest digest = fixture.getClient().put(new byte[] {1}).digest();
         AdminClient admin = cluster.getAdminClient();
         BooleanSupplier doesLedgerReachNode =

@@ -78,8 +78,7 @@ class PortSecurityTest {
 
     @BeforeAll
     static void startCluster() throws IOException {
-        cluster = fixture.startCluster(
-                ClusterFixture.createOptions().setTlsEnabled(true).addJvmOption("-XX:TieredStopAtLevel=1"));
+        cluster = fixture.startCluster(ClusterFixture.createC1Options().setTlsEnabled(true));
         manifest = cluster.getManifest();
         secrets = cluster.getCredentials();
         foreignSecrets = new CredentialsDirectory(fixture.getScratchDirectory().resolve("foreign"));

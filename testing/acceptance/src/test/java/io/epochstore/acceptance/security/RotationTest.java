@@ -61,7 +61,7 @@ class RotationTest {
 
     @BeforeEach
     void startClusterAndLoad() throws IOException {
-        cluster = fixture.startCluster(ClusterFixture.createOptions().setTlsEnabled(true));
+        cluster = fixture.startCluster(ClusterFixture.createC1Options().setTlsEnabled(true));
         secrets = new CredentialsDirectory(fixture.getScratchDirectory().resolve("secrets"));
         copyTree(cluster.getCredentials().getPath(), secrets.getPath());
         fixture.getAdminClient().waitUntilSettled(TIMEOUT);
