@@ -170,7 +170,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [simulator-coverage](simulator-coverage.md) | Checkers take their facts from the disks, and faults are aimed | **Checkers that repeat the product's assumptions, or exempt a wrong answer** |
 | [simulator-findings](simulator-findings.md) | The simulator's bugs and false alarms | Counting a declared digest as present; deleting a gate at a declared loss |
-| [test-runner](test-runner.md) | All tests and linters from one queue, with a cache that only shortens starts | The servers' full training as that cache; a PID namespace for each job; only C1 for unit tests |
+| [test-runner](test-runner.md) | All tests and linters from one queue, with a cache that only shortens starts; the simulator and the linters take idle CPU time | The servers' full training as that cache; a PID namespace for each job; only C1 for unit tests, the simulator or lint; 2 cores for every job |
 | [fault-tests](fault-tests.md) | Fault tests on real processes | Assertions on latency |
 | [black-box-directed-scenarios](black-box-directed-scenarios.md) | Directed scenarios with overlapping faults | One random fault at a time |
 | [black-box-findings](black-box-findings.md) | Findings of the check that was written from the manual | |

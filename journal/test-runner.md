@@ -13,7 +13,7 @@ All figures are single runs on 32 shared vCPUs, at load averages of 50 to 250 un
 |---|---|---|
 | How JUnit runs | Its console launcher on Maven's class path. The runner reads Surefire's properties and executions from the POMs | A Maven for each job: its reactor resolves a module only in a session that compiles it. A second list of the options |
 | Size of a job | An acceptance or simulator class, or a package of unit tests | A JVM for each of 250 unit classes, which would repeat 3 CPU s of warm-up |
-| How many at once | A job counts as its mean cores in `costs.tsv`, and at least 2, on which the tests are written to pass | Starting jobs by the present load, which differs from run to run (not built) |
+| How many at once | By its mean cores in `costs.tsv`; see [idle cores](#idle-cores) | Starting jobs by the present load, which differs from run to run (not built) |
 | Leftover processes | A subreaper kills and reaps them, which also counts their CPU time, and needs no root | A PID namespace, see below |
 | Compilation | Once for the tests. The release's jars and the lint's classes are built beside it | Error Prone in the one compilation: 137 s before the first test, against 17 |
 
@@ -62,8 +62,40 @@ All 294 reproductions took 1,158 s and 24,006 CPU s beside other work, in alphab
 With those times, the queue's order gives 1,033 s for the 281 fixed ones on 32 cores; that is computed, not measured.
 
 With 2 cores for each job and little other work, a run took 644 s with its build, and 16,800 CPU s. But 90 to 160 threads were runnable on the 32 cores, and each of two runs failed one test by starvation:
-`OverloadCommandTest` (below), and `BenchCommandTest`, where 7 requests exceeded their 5 s beside one more cluster outside the queue. A job now counts as 3 cores, which misses the aim of 10 minutes.
-That aim needs less CPU time, not more jobs at a time.
+`OverloadCommandTest` (below), and `BenchCommandTest`, where 7 requests exceeded their 5 s beside one more cluster outside the queue. With 3 cores for each job, a run passed in 721 s.
+
+## Idle cores
+
+That run, on an idle machine, used 15,952 of 22,848 CPU s. Its build was incremental and took 7 s, so the queue lost the rest:
+
+- Unit tests use 1.15 cores on average, and counted as 3. The simulator and the linters held 3,100 core seconds, although they could wait for any idle CPU.
+- `OverloadCommandTest` uses 2 of its 8 reserved CPUs, for 190 s. While it waited for the caches, long jobs took those CPUs, and then nothing started until they had ended.
+- The times in `costs.tsv` were from a loaded machine, which understates a job's mean cores.
+
+The table replays the queue's code on that run's times. The load is the sum of the running foreground jobs' mean cores; in the real run its median was 22.5, and its 95th percentile 26.4.
+
+| Rule, each added to the last | Seconds | Load: median, 95th percentile |
+|---|---|---|
+| 3 cores for each job, with the new times and the reservation kept free (the real run: 714) | 742 | 22.3, 26.4 |
+| A single JVM counts as its mean, at least 1.25; a job with clusters as its mean / 0.88, at least 2 | 632 | 26.0, 28.5 |
+| The simulator and the linters run in the background: `SCHED_IDLE`, and nice 19 for their autogroup | 561 | 24.8, 27.2 |
+| Only C1 in the servers of 15 more acceptance classes | 544 | 24.9, 27.6 |
+| The same if every job takes 10% longer on the fuller machine | 600 | |
+
+These are computed, not measured. The clusters' load stays near that of the run that passed, whereas 2 cores for each job admitted 16 clusters that need 2.5 each. With 0.8 in place of 0.88 for all jobs, the third row was 614.
+
+Attempts to use less CPU time, one run each, at load averages of 70 to 240:
+
+| Attempt | CPU s | Kept |
+|---|---|---|
+| Only C1 in the servers of 14 classes that move little data (before: the idle run) | 1,791 to 1,445 | Yes |
+| `CompileThresholdScaling=4` for a black-box scenario. C1 is 28% of its profile, but the interpreter takes what it saves | 62 to 69 | No |
+| `-XX:-Inline`, likewise | 62 to 69 | No |
+| Only C1 for `bin/lint java` | 384 to 393 | No |
+| One simulator thread in place of 4: for 7 defects that are found early; for one at seed 102 | 52 to 44; 110 to 114 | No |
+| One thread and only C1 | 52 to 36; 110 to 146 | No |
+
+What remains is flat: a server's first 30 s cost 3 to 8 CPU s, in the interpreter, C1 and linking. The floor for the present tests is about 490 s.
 
 ## The longest jobs
 

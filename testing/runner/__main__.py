@@ -13,9 +13,9 @@ from runner.installation import (
     create_cache_job,
     install_checkout,
 )
+from runner.job import ROOT_DIRECTORY, Job
 from runner.junit import list_junit_jobs
 from runner.reproductions import create_jobs, list_quick_names
-from runner.scheduler import ROOT_DIRECTORY, Job
 from runner.session import add_session_options, run_session
 
 
@@ -30,7 +30,8 @@ def list_jobs(options: argparse.Namespace) -> list[Job]:
         command = ["bin/blackbox", "test", f"--installation={INSTALLATION_DIRECTORY}", name]
         jobs.append(Job(f"blackbox/{name}", command, environment=CACHE_ENVIRONMENT, prerequisite=CACHE_JOB_NAME))
     if options.lint:
-        jobs += [Job(f"lint/{name}", ["bin/lint", name], needs_network=True) for name in ("java", "scripts")]
+        for name in ("java", "scripts"):
+            jobs.append(Job(f"lint/{name}", ["bin/lint", name], needs_network=True, is_background=True))
     if options.reproductions:
         jobs += create_jobs(list_quick_names())
     return jobs

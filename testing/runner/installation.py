@@ -4,7 +4,7 @@ import shutil
 import subprocess
 from pathlib import Path
 
-from runner.scheduler import ROOT_DIRECTORY, Job
+from runner.job import ROOT_DIRECTORY, Job
 
 RUN_DIRECTORY = ROOT_DIRECTORY / "target" / "tests"
 INSTALLATION_DIRECTORY = RUN_DIRECTORY / "installation"

@@ -9,7 +9,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 from runner.installation import CACHE_JOB_NAME, CACHE_OPTIONS_PATH, INSTALLATION_DIRECTORY
-from runner.scheduler import LOG_EXCERPT_LINE_COUNT, ROOT_DIRECTORY, Counts, Job
+from runner.job import LOG_EXCERPT_LINE_COUNT, ROOT_DIRECTORY, Counts, Job
 
 ACCEPTANCE_MODULE = "testing/acceptance"
 SIMULATOR_MODULE = "testing/simulator"
@@ -21,6 +21,7 @@ MAX_PRINTED_FAILURE_COUNT = 5
 SHARD_COUNTS = {"simulator/SeededDefectTest": 4}
 # The classes that confine their servers to a few CPUs, where other jobs would starve them.
 RESERVED_CPU_COUNTS = {"acceptance/OverloadCommandTest": 8}
+SINGLE_JVM_MIN_CORE_COUNT = 1.25
 SUPPORTED_PARAMETERS = {"includes", "reportNameSuffix", "systemPropertyVariables", *TAG_OPTIONS}
 
 
@@ -73,7 +74,7 @@ def _list_execution_jobs(
         arguments += [f"--exclude-tag={tag}" for tag in excluded_tags]
         for key in parameters.keys() & TAG_OPTIONS:
             arguments += [f"{TAG_OPTIONS[key]}={tag}" for tag in (parameters[key].text or "").split(",")]
-        prerequisite = CACHE_JOB_NAME if module == ACCEPTANCE_MODULE else None
+        has_clusters = module == ACCEPTANCE_MODULE
         shard_count = SHARD_COUNTS.get(name, 1)
         for index in range(shard_count):
             java = [f"{os.environ['JAVA_HOME']}/bin/java", f"-Dshard.index={index}", f"-Dshard.count={shard_count}"]
@@ -82,7 +83,10 @@ def _list_execution_jobs(
                 job_name,
                 [*java, *arguments],
                 ROOT_DIRECTORY / module,
-                prerequisite=prerequisite,
+                prerequisite=CACHE_JOB_NAME if has_clusters else None,
+                min_core_count=Job.min_core_count if has_clusters else SINGLE_JVM_MIN_CORE_COUNT,
+                max_utilization=Job.max_utilization if has_clusters else 1,
+                is_background=module == SIMULATOR_MODULE,
                 reserved_cpu_count=RESERVED_CPU_COUNTS.get(name, 0),
             )
 

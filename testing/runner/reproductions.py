@@ -8,7 +8,7 @@ import tomllib
 from collections.abc import Iterable
 from pathlib import Path
 
-from runner.scheduler import ROOT_DIRECTORY, Counts, Job
+from runner.job import ROOT_DIRECTORY, Counts, Job
 from runner.session import add_session_options, run_session
 
 DIRECTORY = ROOT_DIRECTORY / "testing" / "reproductions"
@@ -57,6 +57,7 @@ def _create_job(name: str, is_control: bool) -> Job:
         environment=ENVIRONMENT,
         prerequisite=RELEASES_JOB_NAME if "from previous_release import" in source else None,
         min_core_count=MIN_CORE_COUNT,
+        max_utilization=1,
         reserved_cpu_count=RESERVED_CPU_COUNT if CPU_USE_PATTERN.search(source) else 0,
         timeout_seconds=TIMEOUT_SECONDS,
     )

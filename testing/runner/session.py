@@ -6,7 +6,8 @@ import time
 from pathlib import Path
 
 from runner.costs import read_costs, write_costs
-from runner.scheduler import Counts, Job, run_jobs
+from runner.job import Counts, Job
+from runner.scheduler import run_jobs
 
 
 def add_session_options(parser: argparse.ArgumentParser) -> None:

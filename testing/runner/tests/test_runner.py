@@ -10,9 +10,10 @@ import tempfile
 import unittest
 
 from runner.costs import Cost
+from runner.job import Counts, Job
 from runner.junit import JUnitJob
 from runner.reproductions import OpenBugJob
-from runner.scheduler import Counts, Job, run_jobs
+from runner.scheduler import run_jobs
 
 JUNIT_LOG = """JUnit Jupiter > DigestTest > parses() :: FAILED
 \tjava.lang.AssertionError: wrong digest
@@ -67,6 +68,15 @@ class SchedulerTest(unittest.TestCase):
 
         cpu_counts = [int((self.directory / name).read_text()) for name in ("timed", "other")]
         self.assertEqual(cpu_counts, [1, len(os.sched_getaffinity(0)) - 1])
+
+    def test_gives_only_a_background_job_the_idle_scheduling_policy(self) -> None:
+        script = "chrt --pid $$ >{}"
+        background_job = dataclasses.replace(self.create_job("idle", script.format("idle")), is_background=True)
+
+        self.run_and_count(8, background_job, self.create_job("normal", script.format("normal")))
+
+        self.assertIn("SCHED_IDLE", (self.directory / "idle").read_text())
+        self.assertNotIn("SCHED_IDLE", (self.directory / "normal").read_text())
 
     def test_runs_one_job_at_a_time_on_one_core_and_the_longest_first(self) -> None:
         self.costs.update(short=Cost(1, 1), long=Cost(9, 90))
