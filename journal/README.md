@@ -56,6 +56,8 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [planner](planner.md) | Moves are derived from each slot's home and origin | A stored plan; trial passes; choosing nodes in the state machine |
 | [copysets](copysets.md) | Unrestricted placement | Copysets (repair 9.5 times slower) |
 | [drain-then-add](drain-then-add.md) | An add takes over a drain's unfinished copies of large partitions | Doing so for all sizes; a drain that waits for pending nodes |
+| [relabel](relabel.md) | A changed rack or host waits in the map for an approval, whose dry run runs the balancer | Refusing the registration; unapproved labels outside the map; labels in the request; a forecast by the whole planner |
+| [dead-machine-replacement](dead-machine-replacement.md) | The balancer moves the slots of a `DOWN` home | An add that ends without its share; moving the live copies of such a partition; retiring first |
 | [repair-pacing](repair-pacing.md) | Waves that follow the fetch rate, and a rising floor of the repair rate | Waves of 4 GiB under load; a fixed floor; waves of a fixed size; one late ping as proof of a full network |
 | [replaced-disks](replaced-disks.md) | The whole cluster refills an empty disk's partitions | An unthrottled refill in place; rebalancing the slots away |
 | [many-partition-drain](many-partition-drain.md) | Small partitions get more backfill slots | A count of blobs as the only measure of size |

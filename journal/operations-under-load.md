@@ -36,6 +36,9 @@ With 240 simulated nodes, 24 of them pausing, and 4,096 partitions, each request
 They were done after 11 to 14 s. That is one seed, with almost no data.
 
 Completion still needs one moment in which all of an operation's partitions permit the stop, since that is what "safe to stop" says. Above it took 3 to 10 s more.
+A drain of 10 among 240 nodes needs about all 230 others to be sound at that moment. If each is silent or lagging with an independent probability p, that has the probability (1 - p)^230: 10% at 1%, and 0.1% at 3%. That is a calculation; no run has shown a stall.
+
+The leader also proposed completions only from a plan without any move in the cluster, which the waves of a concurrent add make rare. A drain, retire or maintenance is complete by P8 alone, so it no longer waits for that (`CompletionTest`).
 
 ## Waves
 

@@ -42,6 +42,15 @@ its target to one below. The balancer now falls back on other nodes' tolerance w
 
 A copyset-limited variant is compared in `copysets.md`.
 
+## A partition that fits nowhere
+
+A backfill copies a whole partition, oldest blobs first. If that fits on no node and the oldest blobs have 2 live copies, none starts, and newer blobs keep one copy although they alone would fit.
+Copying only those needs a sync that selects blobs by their number of copies, which no node knows. It was not built. `status` counted these partitions, but said that they "are repaired first";
+it now shows `REPAIR_NEEDS_SPACE`, also for a lost home's third copy (`RepairSpaceCheckTest`).
+
+Nodes report a partition's content, but their free space in bytes on disk. With blobs of 100 bytes, a partition needs 1.64 times its content, so a repair that seemed to fit filled its receiver.
+The planner now adds the smallest record header, 64 bytes, for each blob (`RepairSpaceTest`). That is a lower bound, so the headers alone never rule out a copy that fits. The admission of a drain still compares content.
+
 ## Cost
 
 The ledger's state includes a `PartitionIndex`, which each command updates with the partitions that it changes. It has the members of all

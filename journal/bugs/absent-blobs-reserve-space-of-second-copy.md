@@ -22,6 +22,6 @@ That left 66 bytes. No live node held the reserved bytes, so the copies could no
 
 **Cost.** If the absent nodes return, the substitute may become full before it has copied their blobs.
 
-**Limit.** If the partition really does not fit and its oldest blobs have 2 live copies, newer blobs still keep one. Sizes count content without record headers, so a backfill that barely fits can fill the substitute.
+**Limit.** If the partition really does not fit and its oldest blobs have 2 live copies, newer blobs still keep one; see [the planner](../planner.md#a-partition-that-fits-nowhere).
 
 **Test.** `SecondCopySpaceTest`, and the seed.

@@ -10,6 +10,7 @@ import io.epochstore.core.map.CoverRule;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeLabels;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
@@ -77,6 +78,7 @@ public final class LedgerFixture {
     public final Map<String, NodeContents> contentsByName = new HashMap<>();
 
     public long partitionBytes = 1 << 20;
+    public long partitionBlobCount;
 
     /** The load on each node. The default is high enough for the smallest waves. */
     public long readsPerSecond = 1000;
@@ -195,6 +197,12 @@ public final class LedgerFixture {
         return registerNode(createRegister(getNode(name).profile(), storeId));
     }
 
+    public void restartWithLabels(String name, String rack, String host) {
+        NodeInfo node = getNode(name);
+        deadNames.remove(name);
+        registerNode(createRegister(node.profile().withLabels(new NodeLabels(rack, host)), node.storeId()));
+    }
+
     public void setHealth(NodeHealth health, String... names) {
         NavigableMap<Integer, Long> incarnations = new TreeMap<>();
         for (String name : names) {
@@ -305,7 +313,9 @@ public final class LedgerFixture {
         Arrays.fill(sizes, partitionBytes);
         BitSet reportedNodeIds = new BitSet();
         nodes.keySet().forEach(reportedNodeIds::set);
-        return new ClusterObservation(nodes, sizes, new long[sizes.length], reportedNodeIds);
+        long[] blobCounts = new long[sizes.length];
+        Arrays.fill(blobCounts, partitionBlobCount);
+        return new ClusterObservation(nodes, sizes, blobCounts, reportedNodeIds);
     }
 
     /** A home keeps a partition while it has a substitute, which stores next to nothing until its backfill. */

@@ -252,6 +252,7 @@ class FalseMapTest extends NodeTestBase {
                     random.nextBoolean(),
                     random.nextBoolean(),
                     random.nextBoolean(),
+                    null,
                     null));
         }
         Supplier<ReplicaSet> set = () -> {

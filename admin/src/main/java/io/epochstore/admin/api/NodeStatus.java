@@ -1,8 +1,10 @@
 package io.epochstore.admin.api;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.epochstore.core.map.NodeHealth;
+import io.epochstore.core.map.NodeLabels;
 import io.epochstore.core.map.NodeState;
 import java.util.List;
 import java.util.UUID;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One storage node.
  *
+ * @param unapprovedLabels the rack and host with which it last started; null unless they differ from {@code rack} and {@code host}
  * @param bootId changes when its machine reboots; null if unknown
  * @param version the release with which it last registered, which supports the cluster versions {@code minVersion} to {@code maxVersion}
  * @param suspectedBy the nodes whose gossip suspects this one
@@ -29,6 +32,7 @@ public record NodeStatus(
         String name,
         String rack,
         String host,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable NodeLabels unapprovedLabels,
         String address,
         String httpUrl,
         @JsonProperty("state") String stateName,
@@ -62,6 +66,17 @@ public record NodeStatus(
 
     public @Nullable NodeState state() {
         return EnumNames.findConstant(NodeState.class, stateName);
+    }
+
+    @JsonIgnore
+    public NodeLabels getApprovedLabels() {
+        return new NodeLabels(rack, host);
+    }
+
+    /** Returns the rack and host with which it last started. */
+    @JsonIgnore
+    public NodeLabels getRegisteredLabels() {
+        return unapprovedLabels != null ? unapprovedLabels : getApprovedLabels();
     }
 
     public @Nullable NodeHealth health() {

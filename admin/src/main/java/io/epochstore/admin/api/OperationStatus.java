@@ -24,6 +24,7 @@ import tools.jackson.databind.annotation.JsonSerialize;
  * @param bytesPerSecond the backfill rate of the whole cluster
  * @param estimatedSecondsLeft null if no data is moving and no undo period is running
  * @param effect null, and absent in JSON, for an operation on nodes
+ * @param relabel null, and absent in JSON, for any other type
  */
 public record OperationStatus(
         @JsonSerialize(using = OperationStatus.IdSerializer.class)
@@ -45,7 +46,8 @@ public record OperationStatus(
         long bytesLeft,
         long bytesPerSecond,
         @Nullable Long estimatedSecondsLeft,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Effect effect) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Effect effect,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RelabelEffect relabel) {
     /**
      * What an operation on a namespace, or a purge, does.
      *
@@ -73,6 +75,14 @@ public record OperationStatus(
     }
 
     public OperationStatus withEffect(Effect newEffect) {
+        return withEffects(newEffect, relabel);
+    }
+
+    public OperationStatus withRelabel(RelabelEffect newRelabel) {
+        return withEffects(effect, newRelabel);
+    }
+
+    private OperationStatus withEffects(@Nullable Effect newEffect, @Nullable RelabelEffect newRelabel) {
         return new OperationStatus(
                 id,
                 typeName,
@@ -91,7 +101,8 @@ public record OperationStatus(
                 bytesLeft,
                 bytesPerSecond,
                 estimatedSecondsLeft,
-                newEffect);
+                newEffect,
+                newRelabel);
     }
 
     /** Whether the operation has ended. For a state that only a newer release has, the end time tells. */

@@ -31,7 +31,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Lists the storage nodes and changes their states. */
-@Command(name = "node", description = "List, add, drain, patch and retire storage nodes.")
+@Command(name = "node", description = "List, add, drain, patch, relabel and retire storage nodes.")
 public final class NodeCommand {
     @Mixin
     final Connection connection = new Connection();
@@ -126,6 +126,13 @@ public final class NodeCommand {
         runOperation(OperationType.RETIRE, options, List.of());
     }
 
+    @Command(
+            name = "relabel",
+            description = "Approve the rack and host with which nodes have restarted, and rebalance.")
+    void relabelNodes(@Mixin RequestOptions options) {
+        runOperation(OperationType.RELABEL, options, List.of());
+    }
+
     @Command(name = "declare-loss", description = "Accept that dead nodes, or blobs with no intact copy, are gone.")
     void declareLoss(
             @Mixin RequestOptions options,
@@ -157,6 +164,9 @@ public final class NodeCommand {
         }
         try (AdminClient client = connection.resolveTarget().createAdminClient()) {
             List<NodeStatus> nodes = options.selection.hasGroups() ? client.requireFreshNodes() : List.of();
+            if (type != OperationType.RELABEL) {
+                options.selection.checkUnambiguous(nodes);
+            }
             List<String> applicableNames = type == OperationType.RESUME
                     ? ResumeSelection.selectNames(client, options.selection, nodes, options.isMaintenanceOnly)
                     : options.selection.resolveNames(nodes, node -> isApplicable(type, node));
@@ -238,6 +248,7 @@ public final class NodeCommand {
             case RESUME -> ResumeSelection.isResumable(node);
             case RETIRE -> state != NodeState.RETIRED;
             case DECLARE_LOSS -> state != NodeState.RETIRED && node.health() != NodeHealth.UP;
+            case RELABEL -> node.unapprovedLabels() != null;
             default -> false;
         };
     }
@@ -249,6 +260,9 @@ public final class NodeCommand {
     }
 
     private static String formatPreview(OperationStatus preview) {
+        if (preview.relabel() != null) {
+            return RelabelText.formatPreview(preview, preview.relabel());
+        }
         if (preview.type() == OperationType.DECLARE_LOSS) {
             return "dry run: %s would be accepted; %d partitions may lose blobs"
                     .formatted(OperationText.formatRequest(preview), preview.affectedPartitions());

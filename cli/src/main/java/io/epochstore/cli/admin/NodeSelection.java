@@ -4,6 +4,7 @@ import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
+import io.epochstore.core.map.NodeLabels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -42,18 +43,48 @@ final class NodeSelection {
     /** Returns the named nodes, and those of the racks and hosts for which {@code isApplicable} holds. */
     List<String> resolveNames(List<NodeStatus> nodes, Predicate<NodeStatus> isApplicable) {
         Stream<NodeStatus> groupNodes = Stream.concat(
-                racks.stream().flatMap(rack -> selectGroup(nodes, "rack", NodeStatus::rack, rack)),
-                hosts.stream().flatMap(host -> selectGroup(nodes, "host", NodeStatus::host, host)));
+                racks.stream().flatMap(rack -> selectGroup(nodes, "rack", NodeLabels::rack, rack)),
+                hosts.stream().flatMap(host -> selectGroup(nodes, "host", NodeLabels::host, host)));
         return Stream.concat(names.stream(), groupNodes.filter(isApplicable).map(NodeStatus::name))
                 .distinct()
                 .toList();
     }
 
-    /** Returns the nodes whose {@code field} is {@code value}, ordered by name, or throws if there is none. */
+    /** Throws if a node is selected by its approved labels and not by its unapproved ones, or the reverse. */
+    void checkUnambiguous(List<NodeStatus> nodes) {
+        rejectUnapprovedLabels(
+                nodes.stream()
+                        .filter(node -> !names.contains(node.name())
+                                && isSelected(node.getApprovedLabels()) != isSelected(node.getRegisteredLabels()))
+                        .toList(),
+                "so the selected rack or host may or may not include them. Name the nodes");
+    }
+
+    /** Throws unless {@code nodes} is empty. {@code consequence} ends with the first remedy. */
+    static void rejectUnapprovedLabels(List<NodeStatus> nodes, String consequence) {
+        if (!nodes.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.ERROR,
+                    "LABEL_UNAPPROVED",
+                    "%s have started with an unapproved rack or host, %s, or first correct or approve the labels as `epochstore status` shows"
+                            .formatted(
+                                    Formats.formatNames(
+                                            nodes.stream().map(NodeStatus::name).toList()),
+                                    consequence));
+        }
+    }
+
+    private boolean isSelected(NodeLabels labels) {
+        return racks.contains(labels.rack()) || hosts.contains(labels.host());
+    }
+
+    /** Returns the nodes whose approved or unapproved {@code field} is {@code value}, ordered by name, or throws if there is none. */
     private static Stream<NodeStatus> selectGroup(
-            List<NodeStatus> nodes, String field, Function<NodeStatus, String> getField, String value) {
+            List<NodeStatus> nodes, String field, Function<NodeLabels, String> getField, String value) {
+        Function<NodeStatus, Stream<String>> streamValues = node ->
+                Stream.of(node.getApprovedLabels(), node.getRegisteredLabels()).map(getField);
         List<String> knownValues =
-                nodes.stream().map(getField).distinct().sorted().toList();
+                nodes.stream().flatMap(streamValues).distinct().sorted().toList();
         if (!knownValues.contains(value)) {
             throw new CommandException(
                     ExitCode.ERROR,
@@ -61,7 +92,7 @@ final class NodeSelection {
                     "unknown %s '%s', expected one of %s".formatted(field, value, Formats.formatNames(knownValues)));
         }
         return nodes.stream()
-                .filter(node -> getField.apply(node).equals(value))
+                .filter(node -> streamValues.apply(node).anyMatch(value::equals))
                 .sorted(Comparator.comparing(NodeStatus::name));
     }
 }

@@ -74,6 +74,9 @@ final class NodeTable {
         if (node.safeToStop()) {
             notes.add("safe to stop");
         }
+        if (node.unapprovedLabels() != null) {
+            notes.add("unapproved " + node.getApprovedLabels().describeChange(node.unapprovedLabels()));
+        }
         if (node.suspected()) {
             notes.add("suspected by " + Formats.formatNames(node.suspectedBy()));
         }

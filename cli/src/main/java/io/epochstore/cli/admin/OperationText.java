@@ -82,6 +82,8 @@ public final class OperationText {
         } else if (!operation.isFinished() && operation.estimatedSecondsLeft() != null) {
             progress = ", " + formatRemainingWork(operation);
         }
-        return "%s: %s%s%s".formatted(formatTitle(operation), state, progress, formatBlockers(operation.blockers()));
+        String changes = operation.relabel() == null ? "" : RelabelText.formatChanges(operation.relabel());
+        return "%s: %s%s%s%s"
+                .formatted(formatTitle(operation), state, progress, changes, formatBlockers(operation.blockers()));
     }
 }

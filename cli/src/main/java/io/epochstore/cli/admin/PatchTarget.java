@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,6 +31,20 @@ record PatchTarget(String name, List<NodeStatus> nodes) {
                 .map(entry -> new PatchTarget(entry.getKey(), entry.getValue()))
                 .filter(target -> !Collections.disjoint(target.listNodeNames(), selectedNames))
                 .toList();
+    }
+
+    /** Throws if a node has moved to or from a host of {@code targets} without approval, since the script would miss it or stop it unprepared. */
+    static void checkHostsApproved(List<PatchTarget> targets, List<NodeStatus> allNodes) {
+        Set<String> hosts = streamNodes(targets).map(NodeStatus::host).collect(Collectors.toSet());
+        NodeSelection.rejectUnapprovedLabels(
+                allNodes.stream()
+                        .filter(node -> {
+                            String registeredHost = node.getRegisteredLabels().host();
+                            return !registeredHost.equals(node.host())
+                                    && (hosts.contains(node.host()) || hosts.contains(registeredHost));
+                        })
+                        .toList(),
+                "so it is unknown which run of the command stops them. Select other hosts");
     }
 
     private static String getTargetName(NodeStatus node, boolean isPerNode) {

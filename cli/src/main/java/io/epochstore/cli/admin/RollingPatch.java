@@ -133,6 +133,7 @@ final class RollingPatch {
         clusterVersion = VersionCheck.checkClusterVersion(client);
         Predicate<NodeStatus> isActive = node -> node.state() == NodeState.ACTIVE;
         List<NodeStatus> nodes = client.requireFreshNodes();
+        selection.checkUnambiguous(nodes);
         List<String> activeNames =
                 nodes.stream().filter(isActive).map(NodeStatus::name).toList();
         List<String> names = selection.isEmpty() ? activeNames : selection.resolveNames(nodes, isActive);
@@ -145,7 +146,9 @@ final class RollingPatch {
             throw new CommandException(
                     ExitCode.ERROR, "no selected node is ACTIVE; `epochstore node resume` those in maintenance first");
         }
-        return PatchTarget.groupNodes(nodes, names, isPerNode);
+        List<PatchTarget> targets = PatchTarget.groupNodes(nodes, names, isPerNode);
+        PatchTarget.checkHostsApproved(targets, nodes);
+        return targets;
     }
 
     /** Gives {@code targets} their present nodes, and removes those that have none left. */
@@ -154,6 +157,7 @@ final class RollingPatch {
             List<NodeStatus> nodes = targets.isEmpty() ? List.of() : client.requireFreshNodes();
             targets.replaceAll(target -> target.selectNodes(nodes, isPerNode));
             targets.removeIf(target -> target.nodes().isEmpty());
+            PatchTarget.checkHostsApproved(targets, nodes);
             return true;
         });
     }

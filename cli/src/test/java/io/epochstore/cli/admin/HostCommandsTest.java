@@ -50,6 +50,23 @@ class HostCommandsTest {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"--host=host-1", "--host=host-2"})
+    void selectionByAHostThatANodeHasLeftOrJoinedWithoutApprovalIsRefused(String selection) {
+        api.putNode("node-2", 2, "ACTIVE");
+        firstNode.putObject("unapproved_labels").put("rack", "rack-1").put("host", "host-2");
+
+        assertThat(api.runNodeCommand("maintenance", selection)).isEqualTo(1);
+        assertThat(api.runNodeCommand("retire", selection)).isEqualTo(1);
+        assertThat(api.runNodeCommand("patch", "node-2", "--no-restart", "--command=true"))
+                .isEqualTo(1);
+        assertThat(api.operations).isEmpty();
+
+        assertThat(api.runNodeCommand("maintenance", "--rack=rack-1")).isZero();
+        assertThat(api.runNodeCommand("relabel", selection)).isZero();
+        assertThat(api.operations).containsExactly("maintenance node-1", "relabel node-1");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"add", "resume"})
     void repeatForAHostIncludesTheNodesOfTheUnfinishedOperation(String type) {
         api.operations.add(type + " node-1");

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isRetiring whether it is to release the partitions that it has been drained of (P10)
  * @param isFull whether it accepts no more data, so that substitutes take its writes
  * @param verificationMaxAgeNanos unless null, replaces {@code verification_max_age} for the maintenance that it is in
+ * @param unapprovedLabels the rack and host of its latest registration, if they differ from those of {@code profile}, which placement uses
  */
 public record NodeInfo(
         int id,
@@ -32,7 +33,8 @@ public record NodeInfo(
         @Since(2) boolean isLossDeclared,
         @Since(2) boolean isRetiring,
         @Since(2) boolean isFull,
-        @Since(4) @Nullable Long verificationMaxAgeNanos) {
+        @Since(4) @Nullable Long verificationMaxAgeNanos,
+        @Since(4) @Nullable NodeLabels unapprovedLabels) {
 
     /** Creates a node that has lost nothing, and is neither retiring nor full. */
     public NodeInfo(
@@ -57,6 +59,7 @@ public record NodeInfo(
                 false,
                 false,
                 false,
+                null,
                 null);
     }
 
@@ -124,7 +127,8 @@ public record NodeInfo(
                 isLossDeclared,
                 isRetiring,
                 isFull,
-                verificationMaxAgeNanos);
+                verificationMaxAgeNanos,
+                unapprovedLabels);
     }
 
     public NodeInfo withState(NodeState newState, long newStopRequestEpoch) {
@@ -145,7 +149,36 @@ public record NodeInfo(
                 isLossDeclared,
                 isRetiring,
                 isFull,
-                newVerificationMaxAgeNanos);
+                newVerificationMaxAgeNanos,
+                unapprovedLabels);
+    }
+
+    /** Returns the rack and host of the node's latest registration. */
+    public NodeLabels getRegisteredLabels() {
+        return unapprovedLabels != null ? unapprovedLabels : profile.getLabels();
+    }
+
+    /** Sets the labels that placement uses. The registered ones become unapproved if they differ. */
+    public NodeInfo withApprovedLabels(NodeLabels labels) {
+        return withLabels(labels, getRegisteredLabels());
+    }
+
+    public NodeInfo withLabels(NodeLabels approvedLabels, NodeLabels registeredLabels) {
+        return new NodeInfo(
+                id,
+                profile.withLabels(approvedLabels),
+                storeId,
+                incarnation,
+                storeIncarnation,
+                state,
+                health,
+                stopRequestEpoch,
+                lossEpoch,
+                isLossDeclared,
+                isRetiring,
+                isFull,
+                verificationMaxAgeNanos,
+                approvedLabels.equals(registeredLabels) ? null : registeredLabels);
     }
 
     public NodeInfo withHealth(NodeHealth newHealth) {
@@ -162,7 +195,8 @@ public record NodeInfo(
                 isLossDeclared,
                 isRetiring,
                 isFull,
-                verificationMaxAgeNanos);
+                verificationMaxAgeNanos,
+                unapprovedLabels);
     }
 
     public NodeInfo withLoss(long newLossEpoch, boolean newIsLossDeclared) {
@@ -179,7 +213,8 @@ public record NodeInfo(
                 newIsLossDeclared,
                 isRetiring,
                 isFull,
-                verificationMaxAgeNanos);
+                verificationMaxAgeNanos,
+                unapprovedLabels);
     }
 
     public NodeInfo withRetiring(boolean newIsRetiring) {
@@ -196,7 +231,8 @@ public record NodeInfo(
                 isLossDeclared,
                 newIsRetiring,
                 isFull,
-                verificationMaxAgeNanos);
+                verificationMaxAgeNanos,
+                unapprovedLabels);
     }
 
     public NodeInfo withFull(boolean newIsFull) {
@@ -213,6 +249,7 @@ public record NodeInfo(
                 isLossDeclared,
                 isRetiring,
                 newIsFull,
-                verificationMaxAgeNanos);
+                verificationMaxAgeNanos,
+                unapprovedLabels);
     }
 }

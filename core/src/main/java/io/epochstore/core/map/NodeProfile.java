@@ -9,4 +9,12 @@ import io.epochstore.core.runtime.Endpoint;
  * @param host the machine, which several nodes may share
  * @param capacityBytes the size of its disk, and so its placement weight
  */
-public record NodeProfile(Endpoint endpoint, String httpUrl, String rack, String host, long capacityBytes) {}
+public record NodeProfile(Endpoint endpoint, String httpUrl, String rack, String host, long capacityBytes) {
+    public NodeLabels getLabels() {
+        return new NodeLabels(rack, host);
+    }
+
+    public NodeProfile withLabels(NodeLabels labels) {
+        return new NodeProfile(endpoint, httpUrl, labels.rack(), labels.host(), capacityBytes);
+    }
+}

@@ -22,7 +22,9 @@ public enum OperationType {
     @Since(4)
     DELETE_NAMESPACE,
     @Since(4)
-    PURGE;
+    PURGE,
+    @Since(4)
+    RELABEL;
 
     /** Returns the name in the admin API and the history. */
     public String getKey() {
@@ -36,7 +38,7 @@ public enum OperationType {
 
     /** Whether the operation concerns a namespace or purges digests. It then has no nodes, and moves no data. */
     public boolean isRetention() {
-        return compareTo(CREATE_NAMESPACE) >= 0;
+        return compareTo(CREATE_NAMESPACE) >= 0 && compareTo(PURGE) <= 0;
     }
 
     /** Whether the operation, while it is active, waits for {@code undo_period} and can be cancelled (R7). */

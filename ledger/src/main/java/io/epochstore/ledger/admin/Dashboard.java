@@ -18,6 +18,7 @@ public final class Dashboard {
             "format.js",
             "history.js",
             "icon.svg",
+            "labels.js",
             "main.js",
             "namespace-actions.js",
             "namespaces.js",

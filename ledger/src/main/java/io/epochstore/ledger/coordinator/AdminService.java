@@ -111,16 +111,18 @@ final class AdminService implements LedgerAdmin {
     private void computePreview(Command command, Consumer<AdminResult<OperationStatus>> callback) {
         LedgerState state = ledger.getState();
         ClusterObservation observation = heartbeats.observeCluster();
-        loop.offload(() -> describePreview(StateMachine.applyCommand(state, command), observation), callback);
+        loop.offload(() -> describePreview(state, command, observation), callback);
     }
 
-    private static AdminResult<OperationStatus> describePreview(Transition transition, ClusterObservation observation) {
+    private static AdminResult<OperationStatus> describePreview(
+            LedgerState state, Command command, ClusterObservation observation) {
+        Transition transition = StateMachine.applyCommand(state, command);
         if (transition.outcome() instanceof Outcome.Rejected(RejectionCode code, String message)) {
             return new AdminResult.Failure<>(code, message);
         }
         Operation operation = ((Outcome.Decided) transition.outcome()).operation();
         StatusReport report = new StatusReport(transition.state(), observation, new TreeMap<>());
-        return new AdminResult.Success<>(report.describeOperation(operation.withoutId()));
+        return new AdminResult.Success<>(report.describePreview(operation, state));
     }
 
     @Override

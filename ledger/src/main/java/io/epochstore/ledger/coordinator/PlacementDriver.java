@@ -1,6 +1,5 @@
 package io.epochstore.ledger.coordinator;
 
-import io.epochstore.core.map.OperationType;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.planner.ClusterObservation;
@@ -14,6 +13,7 @@ import io.epochstore.ledger.state.Move;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.status.OperationProgress;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
@@ -111,9 +111,13 @@ final class PlacementDriver {
         Plan plan = Planner.planMoves(state, observation, seed);
         List<Move> neededMoves = ReturnHold.listPermittedMoves(state, observation, plan.moves(), heldNodeIds);
         List<Move> moves = MaintenanceHold.listPermittedMoves(state, neededMoves, nowMillis);
-        List<LongFunction<Command>> commands = moves.isEmpty()
-                ? listCompletions(state, observation, !neededMoves.isEmpty())
-                : List.of(timeMillis -> new Command.ApplyMoves(timeMillis, moves, observation.collectAdoptedEpochs()));
+        List<LongFunction<Command>> commands = new ArrayList<>();
+        for (Operation operation : listCompleteOperations(state, observation, !neededMoves.isEmpty())) {
+            commands.add(timeMillis -> new Command.CompleteOperation(timeMillis, operation.id()));
+        }
+        if (!moves.isEmpty()) {
+            commands.add(timeMillis -> new Command.ApplyMoves(timeMillis, moves, observation.collectAdoptedEpochs()));
+        }
         return new Decision(
                 commands,
                 plan.isWaitingForGate(),
@@ -121,12 +125,14 @@ final class PlacementDriver {
                         && !ReplacementGate.listDeclaredGates(state).isEmpty());
     }
 
-    /** A held move may belong to any operation other than a {@code maintenance}. */
-    private static List<LongFunction<Command>> listCompletions(
-            LedgerState state, ClusterObservation observation, boolean hasHeldMoves) {
+    /**
+     * A removal is complete by P8 alone, so it need not wait for a plan without moves, which a large busy cluster rarely has. Any
+     * other operation may own one of the moves.
+     */
+    static List<Operation> listCompleteOperations(LedgerState state, ClusterObservation observation, boolean hasMoves) {
         List<Operation> operations = state.listActiveOperations().stream()
                 .filter(operation -> !operation.getType().isRetention())
-                .filter(operation -> !hasHeldMoves || operation.getType() == OperationType.MAINTENANCE)
+                .filter(operation -> !hasMoves || operation.getType().isRemoval())
                 .toList();
         if (operations.isEmpty()) {
             return List.of();
@@ -134,8 +140,6 @@ final class PlacementDriver {
         Layout layout = new Layout(state, observation);
         return operations.stream()
                 .filter(operation -> new OperationProgress(state, observation, layout, operation).isComplete())
-                .<LongFunction<Command>>map(
-                        operation -> timeMillis -> new Command.CompleteOperation(timeMillis, operation.id()))
                 .toList();
     }
 }

@@ -3,7 +3,6 @@ package io.epochstore.ledger.planner;
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.ledger.state.Move;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -18,10 +17,21 @@ import java.util.stream.IntStream;
 
 /**
  * Spreads partitions over more racks and hosts where that has become possible, and then moves slots from nodes above
- * their target to nodes below it. No node both gives and receives, so the movement is minimal. Only settled partitions
- * whose homes all serve are moved.
+ * their target to nodes below it. No node both gives and receives, so the movement is minimal.
  */
 final class Balancer {
+    /** Takes the moves, for a plan or for a forecast. */
+    interface MoveCollector {
+        boolean isMovable(int partition, int slot);
+
+        /** Whether no partition has a move or waits for one. */
+        boolean isEmpty();
+
+        boolean isFull();
+
+        void moveSlot(int partition, int slot, int nodeId);
+    }
+
     /** Selects the pairs of nodes between which a slot may move. */
     private interface PairFilter {
         boolean permitsMove(int donorId, int receiverId);
@@ -29,16 +39,18 @@ final class Balancer {
 
     private final Layout layout;
     private final NodeSelector selector;
-    private final PlanBuilder plan;
+    private final MoveCollector moves;
     private final RandomGenerator random;
-    private final int[] nodeIds;
+    private final int[] receiverIds;
+    private final int[] donorIds;
 
-    Balancer(Layout layout, NodeSelector selector, PlanBuilder plan, RandomGenerator random) {
+    Balancer(Layout layout, NodeSelector selector, MoveCollector moves, RandomGenerator random) {
         this.layout = layout;
         this.selector = selector;
-        this.plan = plan;
+        this.moves = moves;
         this.random = random;
-        nodeIds = layout.listAvailableIds();
+        receiverIds = selector.getCandidateIds();
+        donorIds = layout.listPossibleHomeIds();
     }
 
     void planMoves() {
@@ -47,12 +59,12 @@ final class Balancer {
         for (int partition = 0; partition < partitionCount; partition++) {
             isSpreading |= spreadPartition(partition);
         }
-        if (isSpreading || Arrays.stream(nodeIds).allMatch(layout::isBalanced)) {
+        if (isSpreading || Arrays.stream(receiverIds).allMatch(layout::isBalanced)) {
             return;
         }
         balanceLoads(partitionCount, this::movesTowardBothTargets);
         // Racks can rule out every such move. With nothing in progress, the tolerance of other nodes is used instead.
-        if (plan.isEmpty() && IntStream.range(0, partitionCount).allMatch(this::isMovable)) {
+        if (moves.isEmpty() && IntStream.range(0, partitionCount).allMatch(this::isMovable)) {
             balanceLoads(partitionCount, this::staysWithinTolerances);
         }
     }
@@ -67,16 +79,7 @@ final class Balancer {
     }
 
     private boolean isMovable(int partition) {
-        if (plan.isDecided(partition) || !layout.getAssignment(partition).isSettled()) {
-            return false;
-        }
-        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
-            int homeId = layout.getHomeId(partition, slot);
-            if (homeId != layout.getMemberId(partition, slot) || !layout.isAvailable(homeId)) {
-                return false;
-            }
-        }
-        return true;
+        return moves.isMovable(partition, 0) && moves.isMovable(partition, 1) && moves.isMovable(partition, 2);
     }
 
     /** Moves the copy that lowers the penalty most, and among equals the one on the more loaded node. */
@@ -87,8 +90,7 @@ final class Balancer {
         if (!canSpreadWider || !isMovable(partition)) {
             return false;
         }
-        List<Integer> homeIds =
-                layout.getState().partitionRecords().get(partition).homeIds();
+        List<Integer> homeIds = layout.listHomeIds(partition);
         int slot = IntStream.range(0, ReplicaSet.SIZE)
                 .boxed()
                 .max(Comparator.<Integer>comparingInt(
@@ -99,7 +101,7 @@ final class Balancer {
         if (nodeId == NO_NODE || !acceptsPartitions(nodeId) || computePenaltyChange(partition, slot, nodeId) >= 0) {
             return false;
         }
-        plan.addMoveInWave(Move.Kind.REBALANCE, partition, slot, nodeId);
+        moves.moveSlot(partition, slot, nodeId);
         return true;
     }
 
@@ -107,19 +109,18 @@ final class Balancer {
     private void balanceLoads(int partitionCount, PairFilter filter) {
         Map<Integer, List<Integer>> partitionsByDonor = new HashMap<>();
         for (int partition = 0; partition < partitionCount; partition++) {
-            if (!isMovable(partition)) {
-                continue;
-            }
             for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
-                partitionsByDonor
-                        .computeIfAbsent(layout.getHomeId(partition, slot), _ -> new ArrayList<>())
-                        .add(partition);
+                if (moves.isMovable(partition, slot)) {
+                    partitionsByDonor
+                            .computeIfAbsent(layout.getHomeId(partition, slot), _ -> new ArrayList<>())
+                            .add(partition);
+                }
             }
         }
         Queue<Receiver> receivers =
                 new PriorityQueue<>(Comparator.comparingDouble(receiver -> getRelativeSurplus(receiver.nodeId)));
-        Arrays.stream(nodeIds).filter(this::acceptsPartitions).forEach(id -> receivers.add(new Receiver(id)));
-        while (!receivers.isEmpty() && !plan.isFull()) {
+        Arrays.stream(receiverIds).filter(this::acceptsPartitions).forEach(id -> receivers.add(new Receiver(id)));
+        while (!receivers.isEmpty() && !moves.isFull()) {
             Receiver receiver = receivers.remove();
             int donorId = selectDonor(receiver, filter);
             if (donorId != NO_NODE) {
@@ -135,7 +136,7 @@ final class Balancer {
     private int selectDonor(Receiver receiver, PairFilter filter) {
         boolean isReceiverBalanced = layout.isBalanced(receiver.nodeId);
         int bestId = NO_NODE;
-        for (int nodeId : nodeIds) {
+        for (int nodeId : donorIds) {
             if (filter.permitsMove(nodeId, receiver.nodeId)
                     && !(isReceiverBalanced && layout.isBalanced(nodeId))
                     && !receiver.unsuitableDonorIds.get(nodeId)
@@ -152,19 +153,15 @@ final class Balancer {
         int offset = partitions.isEmpty() ? 0 : random.nextInt(partitions.size());
         for (int index = 0; index < partitions.size(); index++) {
             int partition = partitions.get((offset + index) % partitions.size());
-            if (plan.isDecided(partition)
-                    || layout.isUsed(partition, receiverId)
+            int slot = layout.findHomeSlot(partition, donorId);
+            if (slot < 0
+                    || !moves.isMovable(partition, slot)
+                    || !layout.canTakeSlot(partition, slot, receiverId)
                     || layout.getPartitionBytes(partition) >= spareBytes) {
                 continue;
             }
-            int slot = layout.getState()
-                    .partitionRecords()
-                    .get(partition)
-                    .homeIds()
-                    .indexOf(donorId);
             if (computePenaltyChange(partition, slot, receiverId) <= 0) {
-                // Postponed moves count too. Otherwise nodes with a free wave would take a slow node's share.
-                plan.addMoveInWave(Move.Kind.REBALANCE, partition, slot, receiverId);
+                moves.moveSlot(partition, slot, receiverId);
                 return true;
             }
         }

@@ -24,6 +24,9 @@ public final class Layout {
     /** A node receives only while this fraction of its usable space stays free, twice that at which it is nearly full. */
     private static final double RESERVE_FRACTION = 0.1;
 
+    /** The least that a store needs for each blob besides its content. Nodes report content, but free space in bytes on disk. */
+    private static final int RECORD_HEADER_BYTES = 64;
+
     private final LedgerState state;
     private final ClusterObservation observation;
     private final Topology topology;
@@ -201,7 +204,7 @@ public final class Layout {
                 && !contents.damagedPartitions().contains(partition)
                 && assignment.current().listNodeIds().stream()
                         .allMatch(id -> isLive(id) && observation.isSoundHolder(id, partition) && !lacksSpace(id));
-        return isReleasing ? contents.latestUsage().getByteCount(partition) : 0;
+        return isReleasing ? getHeldBytes(partition, nodeId) : 0;
     }
 
     /** Returns the bytes that the node can receive before less than {@link #RESERVE_FRACTION} of its space is free. */
@@ -218,6 +221,14 @@ public final class Layout {
     /** Whether the node has space for the blobs of the partition that it lacks. */
     public boolean canBackfill(int partition, int nodeId) {
         return hasSpace(nodeId, getMissingBytes(partition, nodeId));
+    }
+
+    /** Returns the responsive substitutes that cannot copy the partition's older blobs, if no other node has space for them either. */
+    public List<Integer> listSubstitutesWithoutSpace(int partition) {
+        List<Integer> nodeIds = getAssignment(partition).deferredNodeIds().stream()
+                .filter(id -> observation.isResponsive(id) && !canBackfill(partition, id))
+                .toList();
+        return nodeIds.isEmpty() || hasSpareNode(partition) ? List.of() : nodeIds;
     }
 
     /** As {@link #canBackfill}, but may use the space that is reserved for incoming blobs that no live node holds. */
@@ -258,7 +269,8 @@ public final class Layout {
     }
 
     private long getHeldBytes(int partition, int nodeId) {
-        return observation.getNode(nodeId).contents().latestUsage().getByteCount(partition);
+        UsageReport usage = observation.getNode(nodeId).contents().latestUsage();
+        return usage.getByteCount(partition) + RECORD_HEADER_BYTES * usage.getBlobCount(partition);
     }
 
     boolean canReceive(int partition, int nodeId) {
@@ -325,6 +337,26 @@ public final class Layout {
         return false;
     }
 
+    /** Whether the node has no other role in the partition than, at most, that of the slot's substitute. */
+    boolean canTakeSlot(int partition, int slot, int nodeId) {
+        return !isUsed(partition, nodeId)
+                || (getMemberId(partition, slot) == nodeId && findHomeSlot(partition, nodeId) < 0);
+    }
+
+    /** Returns the slot whose home the node is, or -1. */
+    int findHomeSlot(int partition, int nodeId) {
+        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+            if (getHomeId(partition, slot) == nodeId) {
+                return slot;
+            }
+        }
+        return -1;
+    }
+
+    List<Integer> listHomeIds(int partition) {
+        return List.of(getHomeId(partition, 0), getHomeId(partition, 1), getHomeId(partition, 2));
+    }
+
     int getHomeId(int partition, int slot) {
         return homeIds[partition * ReplicaSet.SIZE + slot];
     }
@@ -337,6 +369,19 @@ public final class Layout {
         homeCounts[getHomeId(partition, slot)]--;
         homeCounts[nodeId]++;
         homeIds[partition * ReplicaSet.SIZE + slot] = nodeId;
+    }
+
+    /** As {@link #setHome}, and counts the partition as copied by the node and released by its old home. */
+    void transferSlot(int partition, int slot, int nodeId) {
+        freeBytes[getHomeId(partition, slot)] += getPartitionBytes(partition);
+        freeBytes[nodeId] -= getPartitionBytes(partition);
+        setHome(partition, slot, nodeId);
+    }
+
+    /** Returns the used fraction of the node's space after its ordered copies and releases, or 0 if it has not reported any. */
+    double computeFill(int nodeId) {
+        double usableBytes = observation.getNode(nodeId).getStatistics().getUsableBytes();
+        return usableBytes <= 0 ? 0 : Math.clamp(1 - (freeBytes[nodeId] + releasableBytes[nodeId]) / usableBytes, 0, 1);
     }
 
     void addSubstitute(int nodeId) {
@@ -368,8 +413,10 @@ public final class Layout {
         return incomingCounts[nodeId] < waveSize.countPartitions(observation.getNode(nodeId));
     }
 
+    /** Returns the space that one copy of the partition needs. */
     long getPartitionBytes(int partition) {
-        return observation.partitionBytes()[partition];
+        return observation.partitionBytes()[partition]
+                + RECORD_HEADER_BYTES * observation.partitionBlobCounts()[partition];
     }
 
     boolean isLive(int nodeId) {
@@ -391,6 +438,10 @@ public final class Layout {
 
     public int[] listAvailableIds() {
         return availableIds.stream().toArray();
+    }
+
+    int[] listPossibleHomeIds() {
+        return possibleHomeIds.stream().toArray();
     }
 
     /** Returns the irregular partitions, and those that have a member whose ID meets {@code condition}. */

@@ -25,6 +25,10 @@ final class NodeSelector {
         jitters = random.doubles(candidateIds.length).toArray();
     }
 
+    int[] getCandidateIds() {
+        return candidateIds;
+    }
+
     /** Returns a node with space for the partition, or {@code NO_NODE}. */
     int selectHome(int partition, int slot) {
         return selectLeastBusyHome(partition, slot, _ -> 0);

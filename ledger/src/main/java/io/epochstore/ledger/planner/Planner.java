@@ -57,7 +57,7 @@ public final class Planner {
         new DrainRedirection(layout, plan).planMoves(random);
         // Relocations go to the least loaded nodes. Balancing before they end would move data twice.
         if (!hasRelocations && !MassFailure.isPresent(state.map())) {
-            new Balancer(layout, selector, plan, random).planMoves();
+            new Balancer(layout, selector, new RebalanceMoves(layout, plan), random).planMoves();
         }
         return plan.buildPlan();
     }

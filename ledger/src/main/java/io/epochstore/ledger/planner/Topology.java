@@ -83,6 +83,18 @@ final class Topology {
                 || countDistinct(hostIndexes, nodeId0, nodeId1, nodeId2) < Math.min(hostCount, ReplicaSet.SIZE);
     }
 
+    int getRackCount() {
+        return rackCount;
+    }
+
+    boolean sharesRack(int nodeId0, int nodeId1, int nodeId2) {
+        return countDistinct(rackIndexes, nodeId0, nodeId1, nodeId2) < ReplicaSet.SIZE;
+    }
+
+    boolean sharesHost(int nodeId0, int nodeId1, int nodeId2) {
+        return countDistinct(hostIndexes, nodeId0, nodeId1, nodeId2) < ReplicaSet.SIZE;
+    }
+
     private int computePairPenalty(int nodeId, int peerId) {
         if (rackIndexes[nodeId] != rackIndexes[peerId]) {
             return 0;

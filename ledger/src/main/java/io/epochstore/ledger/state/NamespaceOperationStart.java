@@ -285,7 +285,8 @@ final class NamespaceOperationStart {
                 List.of(),
                 0,
                 false,
-                0);
+                0,
+                List.of());
         draft.putOperation(operation);
         return new Outcome.Decided(operation);
     }

@@ -15,6 +15,7 @@ import java.util.List;
  * @param affectedPartitionCount the partitions that were assigned to its nodes; for a declared loss, those that may lose blobs
  * @param isAwaitingFence whether it is a declared loss that has not taken effect yet; see {@link LossDeclaration}
  * @param endSequenceNumber orders the ends of operations; 0 if it is active or refused, or ended before version 3
+ * @param labelChanges what a {@code RELABEL} has approved, and its cancellation reverts
  */
 public record Operation(
         long id,
@@ -27,7 +28,8 @@ public record Operation(
         List<Blocker> blockers,
         int affectedPartitionCount,
         @Since(2) boolean isAwaitingFence,
-        @Since(3) long endSequenceNumber) {
+        @Since(3) long endSequenceNumber,
+        @Since(4) List<LabelChange> labelChanges) {
 
     public OperationType getType() {
         return request.type();
@@ -50,7 +52,8 @@ public record Operation(
                 blockers,
                 affectedPartitionCount,
                 isAwaitingFence,
-                endSequenceNumber);
+                endSequenceNumber,
+                labelChanges);
     }
 
     Operation withNodeIds(List<Integer> newNodeIds) {
@@ -65,7 +68,8 @@ public record Operation(
                 blockers,
                 affectedPartitionCount,
                 isAwaitingFence,
-                endSequenceNumber);
+                endSequenceNumber,
+                labelChanges);
     }
 
     Operation withEnd(OperationState endState, long timeMillis, List<Blocker> causes) {
@@ -80,7 +84,8 @@ public record Operation(
                 causes,
                 affectedPartitionCount,
                 false,
-                endSequenceNumber);
+                endSequenceNumber,
+                labelChanges);
     }
 
     /** Returns this operation as cancelled by the later operation {@code otherId}. */
@@ -102,7 +107,8 @@ public record Operation(
                 blockers,
                 affectedPartitionCount,
                 false,
-                endSequenceNumber);
+                endSequenceNumber,
+                labelChanges);
     }
 
     Operation withEndSequenceNumber(long sequenceNumber) {
@@ -117,6 +123,7 @@ public record Operation(
                 blockers,
                 affectedPartitionCount,
                 isAwaitingFence,
-                sequenceNumber);
+                sequenceNumber,
+                labelChanges);
     }
 }

@@ -65,7 +65,7 @@ final class OperationEnd {
 
     /**
      * A cancelled drain, retire or maintenance makes its nodes active, so their partitions return. A cancelled add or
-     * resume leaves its nodes with the partitions that they have.
+     * resume leaves its nodes with the partitions that they have. A cancelled relabel restores the old labels.
      */
     static Transition cancelOperation(Draft draft, Command.CancelOperation command) {
         LedgerState state = draft.getBase();
@@ -96,6 +96,23 @@ final class OperationEnd {
         List<Integer> nodeIds = operation.nodeIds().stream()
                 .filter(id -> draft.findNode(id) != null)
                 .toList();
+        NamespaceArguments namespace = operation.request().namespace();
+        String reason = "operation %d (%s%s)"
+                .formatted(
+                        operation.id(), operation.getType().getKey(), namespace == null ? "" : " " + namespace.name());
+        if (operation.getType() == OperationType.RELABEL) {
+            reason += ": " + Relabeling.describeChanges(draft, Relabeling.revertChanges(draft, operation));
+        } else {
+            revertNodes(draft, operation, nodeIds);
+        }
+        Operation cancelled = operation.withEnd(OperationState.CANCELLED, command.timeMillis(), List.of());
+        draft.putOperation(cancelled);
+        return draft.commitEpoch(
+                new Outcome.Decided(cancelled), command.timeMillis(), "cancel", nodeIds, command.operator(), reason);
+    }
+
+    private static void revertNodes(Draft draft, Operation operation, List<Integer> nodeIds) {
+        LedgerState state = draft.getBase();
         for (int nodeId : nodeIds) {
             if (!state.isClaimed(nodeId, other -> other.id() != operation.id() && outlastsCancel(other, operation))) {
                 revertNode(draft, operation.getType(), draft.getNode(nodeId));
@@ -106,18 +123,11 @@ final class OperationEnd {
             }
         }
         Replacement.supersedeSetsAfterMaintenance(draft, nodeIds);
-        Operation cancelled = operation.withEnd(OperationState.CANCELLED, command.timeMillis(), List.of());
-        draft.putOperation(cancelled);
-        NamespaceArguments namespace = operation.request().namespace();
-        String reason = "operation %d (%s%s)"
-                .formatted(
-                        operation.id(), operation.getType().getKey(), namespace == null ? "" : " " + namespace.name());
-        return draft.commitEpoch(
-                new Outcome.Decided(cancelled), command.timeMillis(), "cancel", nodeIds, command.operator(), reason);
     }
 
     private static boolean outlastsCancel(Operation other, Operation cancelled) {
         return other.getType() != OperationType.DECLARE_LOSS
+                && other.getType() != OperationType.RELABEL
                 && other.getType().isRemoval() == cancelled.getType().isRemoval();
     }
 

@@ -48,8 +48,9 @@ final class OperationStart {
         }
         for (Operation active : state.listActiveOperations()) {
             // A request with a new key gets its own operation, which is where the key is remembered.
-            // So does a repeated declaration, since it may concern a later loss.
+            // So does a repeated declaration or relabel, since it may concern a later loss or other labels.
             if (request.idempotencyKey() == null
+                    && request.type() != OperationType.RELABEL
                     && (request.type() != OperationType.DECLARE_LOSS || draft.isVersion1())
                     && isSameRequest(active)
                     && !(draft.hasVersion3Rules() && changesDuration())
@@ -128,6 +129,9 @@ final class OperationStart {
                         "%s does not apply to %s in state=%s"
                                 .formatted(request.type().getKey(), name, node.state()));
             }
+            if (request.type() == OperationType.RELABEL && node.unapprovedLabels() == null) {
+                return Relabeling.rejectUnchangedNode(node);
+            }
             nodeIds.add(node.id());
         }
         return null;
@@ -148,7 +152,7 @@ final class OperationStart {
             case DRAIN, RETIRE -> old == NodeState.DRAINED ? old : NodeState.DRAINING;
             case MAINTENANCE ->
                 old == NodeState.ACTIVE ? NodeState.ENTERING_MAINTENANCE : old.isMaintenance() ? old : null;
-            case DECLARE_LOSS -> old;
+            case DECLARE_LOSS, RELABEL -> old;
             default -> null;
         };
     }
@@ -169,6 +173,10 @@ final class OperationStart {
         boolean needsEpoch = false;
         if (request.type() == OperationType.DECLARE_LOSS) {
             affectedCount = LossDeclaration.acceptDeclaration(draft, nodeIds, request.digests(), command.evidence());
+        } else if (request.type() == OperationType.RELABEL) {
+            affectedCount = countAffectedPartitions();
+            Relabeling.applyChanges(draft, listLabelChanges());
+            supersedeOperations();
         } else {
             affectedCount = countAffectedPartitions();
             needsEpoch = changeNodeStates();
@@ -185,8 +193,15 @@ final class OperationStart {
                 outcome, command.timeMillis(), request.type().getKey(), nodeIds, request.operator(), describeReason());
     }
 
-    /** The history shows each maintenance that has overridden the age, or that accepts earlier verifications. */
+    private List<LabelChange> listLabelChanges() {
+        return request.type() == OperationType.RELABEL ? Relabeling.listChanges(state.map(), nodeIds) : List.of();
+    }
+
+    /** The history shows a relabel's labels, and each maintenance that has overridden the age or accepts earlier verifications. */
     private String describeReason() {
+        if (request.type() == OperationType.RELABEL) {
+            return (Relabeling.describeChanges(draft, listLabelChanges()) + " " + request.reason()).strip();
+        }
         Long override = request.verificationMaxAgeNanos();
         long maxAgeNanos = Objects.requireNonNullElse(override, state.map().getVerificationMaxAgeNanos());
         if (request.type() != OperationType.MAINTENANCE || (override == null && maxAgeNanos == 0)) {
@@ -260,6 +275,9 @@ final class OperationStart {
     }
 
     private static boolean isCompatible(OperationType active, OperationType requested) {
+        if (active == OperationType.RELABEL || requested == OperationType.RELABEL) {
+            return active != requested;
+        }
         return switch (active) {
             case ADD, RESUME -> requested == OperationType.ADD || requested == OperationType.RESUME;
             case DRAIN, RETIRE -> requested == OperationType.DRAIN || requested == OperationType.RETIRE;
@@ -284,6 +302,7 @@ final class OperationStart {
                 List.of(),
                 affectedPartitionCount,
                 request.type() == OperationType.DECLARE_LOSS && !nodeIds.isEmpty() && !draft.isVersion1(),
-                0);
+                0,
+                listLabelChanges());
     }
 }

@@ -3,6 +3,7 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeLabels;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
@@ -17,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class Registration {
     private final NavigableSet<Integer> registeredIds = new TreeSet<>();
     private final Map<Integer, Set<Integer>> lostPartitionsByNodeId = new HashMap<>();
     private final List<String> reformattedNames = new ArrayList<>();
+    private final List<LabelChange> labelChanges = new ArrayList<>();
 
     private Registration(Draft draft) {
         this.draft = draft;
@@ -48,14 +51,30 @@ public final class Registration {
             return Transition.createWithoutEpoch(draft.getBase(), outcome);
         }
         registration.invalidateAssignments();
-        List<String> names = registration.reformattedNames;
         return draft.commitEpoch(
                 outcome,
                 command.timeMillis(),
                 "register",
                 registration.registeredIds,
                 HistoryEntry.LEDGER_OPERATOR,
-                names.isEmpty() ? "process started" : "new data directory on " + String.join(", ", names));
+                registration.describeReason());
+    }
+
+    private String describeReason() {
+        StringBuilder reason = new StringBuilder(
+                reformattedNames.isEmpty()
+                        ? "process started"
+                        : "new data directory on " + String.join(", ", reformattedNames));
+        labelChanges.stream()
+                .collect(Collectors.partitioningBy(
+                        change -> draft.getNode(change.nodeId()).unapprovedLabels() != null))
+                .forEach((isUnapproved, changes) -> {
+                    if (!changes.isEmpty()) {
+                        reason.append(isUnapproved ? "; unapproved: " : "; ")
+                                .append(Relabeling.describeChanges(draft, changes));
+                    }
+                });
+        return reason.toString();
     }
 
     private Response registerNode(LedgerRequest.Register request) {
@@ -79,6 +98,9 @@ public final class Registration {
         if (old != null && !old.storeId().equals(node.storeId())) {
             reformattedNames.add(node.name());
         }
+        if (old != null && draft.hasVersion4Rules()) {
+            node = applyLabels(old, node, request.profile().getLabels());
+        }
         draft.putNode(node);
         draft.putNodeRecord(
                 node.id(),
@@ -91,6 +113,18 @@ public final class Registration {
         registeredIds.add(node.id());
         lostPartitionsByNodeId.put(node.id(), Set.copyOf(request.lostPartitions()));
         return describeRegistration(node);
+    }
+
+    /** A node that has been added keeps its labels until a {@link Relabeling}, so that a mistyped rack moves no data. */
+    private NodeInfo applyLabels(NodeInfo old, NodeInfo node, NodeLabels registeredLabels) {
+        if (!old.getRegisteredLabels().equals(registeredLabels)) {
+            labelChanges.add(new LabelChange(old.id(), old.getRegisteredLabels(), registeredLabels));
+        }
+        return node.withLabels(
+                old.state() == NodeState.PENDING
+                        ? registeredLabels
+                        : old.profile().getLabels(),
+                registeredLabels);
     }
 
     private Response describeRegistration(NodeInfo node) {

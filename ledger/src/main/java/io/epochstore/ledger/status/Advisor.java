@@ -11,11 +11,13 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.state.AdmissionEvidence;
 import io.epochstore.ledger.state.Command;
+import io.epochstore.ledger.state.LabelChange;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.RejectionCode;
+import io.epochstore.ledger.state.Relabeling;
 import io.epochstore.ledger.state.RemovalAdmission;
 import io.epochstore.ledger.state.RequestValidation;
 import io.epochstore.ledger.state.SafetyCheck;
@@ -71,6 +73,23 @@ final class Advisor {
         return stoppedIds.isEmpty()
                 ? new Advice(remedy + ". Their processes still run.")
                 : adviseRetire(remedy, stoppedIds);
+    }
+
+    /** Names the unapproved labels of {@code nodeIds}, and how to withdraw or approve them. */
+    Advice adviseRelabel(Collection<Integer> nodeIds) {
+        ClusterMap map = state.map();
+        String remedy = "%s. If that is a mistake, restore the configuration and restart them"
+                .formatted(LabelChange.describeChanges(
+                        Relabeling.listChanges(map, nodeIds),
+                        id -> map.getNode(id).name()));
+        var request = new AdvisedRequest(OperationType.RELABEL, map.listNames(nodeIds), List.of());
+        String refusal = findRefusal(request);
+        return refusal == null
+                ? new Advice(
+                        "Changed: %s. Otherwise approve it with `%s`, which may move data; --dry-run shows how much."
+                                .formatted(remedy, request.formatCommand()),
+                        request)
+                : new Advice("Changed: %s. A relabel cannot approve it now (%s).".formatted(remedy, refusal));
     }
 
     /** Advises how to regain the covers that wait for {@code nodeIds}. */

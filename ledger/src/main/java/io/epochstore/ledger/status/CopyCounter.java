@@ -22,8 +22,15 @@ final class CopyCounter {
 
     private CopyCounter() {}
 
-    /** Returns one element for each number of live copies, from 0 to 3. */
-    static List<ClusterStatus.Redundancy> countRedundancy(LedgerState state, ClusterObservation observation) {
+    /**
+     * The result of a count.
+     *
+     * @param levels one element for each number of live copies, from 0 to 3
+     * @param singleCopyPartitions those in which some blob may have only one
+     */
+    record CopyCounts(List<ClusterStatus.Redundancy> levels, BitSet singleCopyPartitions) {}
+
+    static CopyCounts countCopies(LedgerState state, ClusterObservation observation) {
         ClusterMap map = state.map();
         Map<Integer, ServingNode> servingNodes = collectServingNodes(map, observation);
         BitSet countedNodeIds = collectCountedNodeIds(map, observation);
@@ -33,6 +40,7 @@ final class CopyCounter {
         Map<Integer, Long> unavailableCounts = observation.collectUnavailableDigests().stream()
                 .collect(Collectors.groupingBy(map::getPartition, Collectors.counting()));
         BitSet unknownLevels = new BitSet();
+        BitSet singleCopyPartitions = new BitSet();
         HealthyPartitions healthy = new HealthyPartitions(state, servingNodes.values());
         for (int partition = 0; partition < map.assignments().size(); partition++) {
             if (healthy.containsPartition(partition)) {
@@ -49,6 +57,7 @@ final class CopyCounter {
                     partition,
                     unavailableCounts.getOrDefault(partition, 0L));
             partitionCounts[copies.getMinCopies()]++;
+            singleCopyPartitions.set(partition, copies.getMinCopies() == 1);
             if (!copies.isCounted()) {
                 unknownLevels.set(0);
             }
@@ -61,13 +70,14 @@ final class CopyCounter {
                 countedBlobs = blobCount;
             }
         }
-        return IntStream.rangeClosed(0, ReplicaSet.SIZE)
+        List<ClusterStatus.Redundancy> levels = IntStream.rangeClosed(0, ReplicaSet.SIZE)
                 .mapToObj(level -> new ClusterStatus.Redundancy(
                         level,
                         partitionCounts[level],
                         unknownLevels.get(level) ? null : blobCounts[level],
                         unknownLevels.get(level) ? null : byteCounts[level]))
                 .toList();
+        return new CopyCounts(levels, singleCopyPartitions);
     }
 
     /** Returns the nodes whose last usage report still holds. One that its peers hear, and this member does not, takes new writes. */

@@ -11,10 +11,13 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.ledger.planner.ClusterObservation;
+import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.state.LedgerState;
+import java.util.BitSet;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Lists what is wrong with the cluster. docs/failure-handling.md has a table of the codes. */
@@ -22,10 +25,12 @@ final class HealthChecks {
     private final LedgerState state;
     private final ClusterMap map;
     private final ClusterObservation observation;
+    private final Layout layout;
     private final Advisor advisor;
     private final CheckList checks;
 
-    HealthChecks(LedgerState state, ClusterObservation observation) {
+    HealthChecks(LedgerState state, ClusterObservation observation, Layout layout) {
+        this.layout = layout;
         this.state = state;
         this.map = state.map();
         this.observation = observation;
@@ -36,11 +41,12 @@ final class HealthChecks {
     /** Returns the most severe first. */
     List<HealthCheck> listChecks(
             MemberFacts member,
-            List<ClusterStatus.Redundancy> redundancy,
+            CopyCounter.CopyCounts copyCounts,
             List<OperationStatus> operations,
             NamespaceReport namespaces) {
         checkLedger(member);
-        checkRedundancy(redundancy);
+        checkRedundancy(copyCounts.levels());
+        checkRepairSpace(copyCounts.singleCopyPartitions());
         checkAvailability();
         RackCheck.addCheck(state, checks);
         new NodeChecks(state, observation, checks).addChecks();
@@ -85,7 +91,7 @@ final class HealthChecks {
                     "BELOW_TWO_COPIES",
                     CRITICAL,
                     criticalCount + " partitions have fewer than 2 live copies",
-                    "Stop no node. These are repaired first; starting the absent nodes is faster.");
+                    "Stop no node. These are repaired first, where space permits; starting the absent nodes is faster.");
         }
         int degradedCount = redundancy.get(2).partitionCount();
         if (degradedCount > 0) {
@@ -94,6 +100,33 @@ final class HealthChecks {
                     WARNING,
                     degradedCount + " partitions have 2 live copies",
                     "This ends when the absent nodes return, full nodes have space, or repair completes.");
+        }
+    }
+
+    /** A repair copies a whole partition. It does not start if that fits nowhere, although the blobs that lack a copy might. */
+    private void checkRepairSpace(BitSet singleCopyPartitions) {
+        Set<Integer> substituteIds = new TreeSet<>();
+        int partitionCount = 0;
+        int singleCopyCount = 0;
+        for (int partition : state.partitionIndex().streamIrregular().toArray()) {
+            boolean needsRepair = singleCopyPartitions.get(partition)
+                    || state.partitionRecords().get(partition).homeIds().stream()
+                            .anyMatch(id -> state.isLost(map.getNode(id)));
+            List<Integer> nodeIds = needsRepair ? layout.listSubstitutesWithoutSpace(partition) : List.of();
+            if (!nodeIds.isEmpty()) {
+                substituteIds.addAll(nodeIds);
+                partitionCount++;
+                singleCopyCount += singleCopyPartitions.get(partition) ? 1 : 0;
+            }
+        }
+        if (partitionCount > 0) {
+            checks.addCheck(new HealthCheck(
+                    "REPAIR_NEEDS_SPACE",
+                    singleCopyCount > 0 ? CRITICAL : WARNING,
+                    "%d partitions are not repaired, since no node has space for a whole copy; in %d of them, blobs may have one live copy"
+                            .formatted(partitionCount, singleCopyCount),
+                    "Add nodes, free space, or bring the absent nodes back. The named substitutes keep their space for new writes.",
+                    map.listNames(substituteIds)));
         }
     }
 

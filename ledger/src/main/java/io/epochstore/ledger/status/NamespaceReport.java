@@ -113,7 +113,8 @@ public final class NamespaceReport {
                 0,
                 0,
                 progress == null ? null : progress.estimateSecondsLeft(),
-                describeEffect(operation));
+                describeEffect(operation),
+                null);
     }
 
     private OperationStatus.Effect describeEffect(Operation operation) {

@@ -42,6 +42,12 @@ final class NodeChecks {
         checkConnectivity();
         checkDisks();
         checkSpace();
+        checks.checkNodes(
+                "LABEL_UNAPPROVED",
+                WARNING,
+                "have started with another rack or host, and are still placed by the old one",
+                advisor::adviseRelabel,
+                node -> node.unapprovedLabels() != null);
     }
 
     private void checkHealth() {

@@ -8,6 +8,7 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
+import io.epochstore.ledger.planner.PlacementForecast;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
@@ -31,8 +32,10 @@ public final class OperationProgress {
     private final List<Integer> pendingPartitions = new ArrayList<>();
     private long copyBytes;
 
-    /** The partitions that added nodes still lack, and for which the planner has not chosen a donor yet. */
+    /** The partitions that an add or a relabel needs moved, and for which the planner has not ordered that yet. */
     private int deficitCount;
+
+    private long deficitBytes;
 
     public OperationProgress(LedgerState state, ClusterObservation observation, Layout layout, Operation operation) {
         this.state = state;
@@ -55,18 +58,23 @@ public final class OperationProgress {
                     .filter(id -> !layout.isBalanced(id))
                     .mapToInt(id -> (int) Math.max(0, Math.round(-layout.getSurplus(id))))
                     .sum();
+            deficitBytes = deficitCount * observation.getMeanPartitionBytes();
+        } else if (isRelabel()) {
+            PlacementForecast forecast = PlacementForecast.computeForecast(state, observation);
+            deficitCount = forecast.countMovedPartitions();
+            deficitBytes = forecast.getMovedBytes();
         }
     }
 
-    /** Whether the operation is done, given that the planner has no move for this state. */
+    /** Whether the operation is done, given, unless it is a removal, that the planner has no move for this state. */
     public boolean isComplete() {
         if (!pendingPartitions.isEmpty() || operation.isAwaitingFence() || hasUnreportedHoldings()) {
             return false;
         }
-        if (!isFilling()) {
-            return true;
+        if (isFilling() && !(map.hasPlacement() && listAbsentNodes().isEmpty())) {
+            return false;
         }
-        return map.hasPlacement() && listAbsentNodes().isEmpty() && (deficitCount == 0 || isBalanceFinal());
+        return deficitCount == 0 || isBalanceFinal();
     }
 
     int getPartitionsLeft() {
@@ -75,24 +83,22 @@ public final class OperationProgress {
     }
 
     long getBytesLeft() {
-        return copyBytes + deficitCount * observation.getMeanPartitionBytes();
+        return copyBytes + deficitBytes;
     }
 
     List<Blocker> listBlockers() {
         StallAnalysis analysis = new StallAnalysis(state, observation, layout);
-        if (isFilling()) {
-            analysis.checkReceivers(listAbsentNodes(), deficitCount > 0);
+        if (isFilling() || isRelabel()) {
+            analysis.checkReceivers(isFilling() ? listAbsentNodes() : List.of(), deficitCount > 0);
         }
         analysis.checkPartitions(pendingPartitions, operation.getType());
         if (operation.getType() == OperationType.RETIRE || operation.getType() == OperationType.DRAIN) {
             analysis.checkFormerHolders(pendingPartitions, nodeIds, operation.getType());
         }
         List<Blocker> blockers = new ArrayList<>(analysis.listBlockers());
-        List<String> absentNames = map.listNames(listAbsentHomes());
-        if (blockers.isEmpty() && pendingPartitions.isEmpty() && deficitCount > 0 && !absentNames.isEmpty()) {
-            String message = "the partitions of %s move only once those nodes are up and out of maintenance"
-                    .formatted(absentNames);
-            blockers.add(Blocker.create(Blocker.Code.NODE_UNAVAILABLE, message, absentNames, List.of()));
+        List<Integer> absentIds = listAbsentHomes();
+        if (blockers.isEmpty() && pendingPartitions.isEmpty() && deficitCount > 0 && !absentIds.isEmpty()) {
+            blockers.add(analysis.describeAbsentHomes(absentIds));
         }
         return blockers;
     }
@@ -149,13 +155,17 @@ public final class OperationProgress {
         return operation.getType() == OperationType.ADD || operation.getType() == OperationType.RESUME;
     }
 
+    private boolean isRelabel() {
+        return operation.getType() == OperationType.RELABEL;
+    }
+
     private List<Integer> listAbsentNodes() {
         return nodeIds.stream()
                 .filter(id -> !map.getNode(id).isLive() || !observation.isResponsive(id))
                 .toList();
     }
 
-    /** Lists the nodes in maintenance or {@code DOWN}. The balancer skips their partitions until they return or are replaced. */
+    /** Lists the nodes in maintenance or {@code DOWN}. The balancer moves no live copy of their partitions until they return or are replaced. */
     private List<Integer> listAbsentHomes() {
         return map.nodes().stream()
                 .filter(node -> state.canBeHome(node) && !node.isLive())
@@ -200,6 +210,9 @@ public final class OperationProgress {
                                 id -> SafetyCheck.permitsRetire(state, partition, id, observation.createStopFilter()));
             case MAINTENANCE -> !permitsStop(partition);
             case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
+            case RELABEL ->
+                assignment.current().listNodeIds().stream()
+                        .anyMatch(id -> map.getNode(id).isLive() && Layout.isIncoming(assignment, id));
             default -> false;
         };
     }
@@ -251,7 +264,7 @@ public final class OperationProgress {
             int homeId = state.partitionRecords().get(partition).homeIds().get(slot);
             boolean isChangingHome = isFilling()
                     ? filter.containsNode(layout.findRestorableOrigin(partition, slot))
-                    : filter.containsNode(homeId);
+                    : !isRelabel() && filter.containsNode(homeId);
             if (isChangingHome
                     || Layout.isIncoming(assignment, assignment.current().getNodeId(slot))) {
                 count++;

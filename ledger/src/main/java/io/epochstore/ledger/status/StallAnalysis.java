@@ -4,6 +4,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CopyRule;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
@@ -59,9 +60,30 @@ final class StallAnalysis {
             addNodes(Blocker.Code.TOO_FEW_NODES, List.of());
         }
         if (needsBalancing && MassFailure.isPresent(map)) {
-            String message = "rebalancing waits while a rack or more than 10% of the nodes are DOWN";
-            blockers.add(Blocker.create(Blocker.Code.REPAIR_PAUSED, message, List.of(), List.of()));
+            List<Integer> downIds = map.nodes().stream()
+                    .filter(node -> MassFailure.isInService(node) && node.health() == NodeHealth.DOWN)
+                    .map(NodeInfo::id)
+                    .toList();
+            String message = "rebalancing waits while a rack or more than 10% of the nodes are DOWN. "
+                    + advisor.adviseAbsentNodes("Bring them back", downIds).text();
+            blockers.add(Blocker.create(Blocker.Code.REPAIR_PAUSED, message, map.listNames(downIds), List.of()));
         }
+    }
+
+    /** Returns the blocker of a rebalancing that needs the partitions of homes that are down or in maintenance. */
+    Blocker describeAbsentHomes(List<Integer> absentIds) {
+        List<String> names = map.listNames(absentIds);
+        List<Integer> downIds = absentIds.stream()
+                .filter(id -> !map.getNode(id).state().isMaintenance())
+                .toList();
+        String message =
+                "the partitions of %s move only once those nodes are up and out of maintenance".formatted(names)
+                        + (downIds.isEmpty()
+                                ? ""
+                                : ". "
+                                        + advisor.adviseAbsentNodes("Bring them back", downIds)
+                                                .text());
+        return Blocker.create(Blocker.Code.NODE_UNAVAILABLE, message, names, List.of());
     }
 
     void checkPartitions(List<Integer> pendingPartitions, OperationType type) {
@@ -76,8 +98,9 @@ final class StallAnalysis {
         List<Integer> shortageIds = shortage == Blocker.Code.NODE_UNAVAILABLE ? unresponsiveIds : List.of();
         for (int partition : partitions) {
             checkMembers(partition, type);
-            // An add or a resume does not wait for a partition that cannot settle.
+            // An add, a resume or a relabel does not wait for a partition that cannot settle.
             boolean isStranded = type != OperationType.ADD
+                    && type != OperationType.RELABEL
                     && type != OperationType.RESUME
                     && needsEveryMember(partition, type)
                     && map.getAssignment(partition).current().listNodeIds().stream()
@@ -137,7 +160,8 @@ final class StallAnalysis {
                 .toList();
         if (needsEveryMember(partition, type)) {
             addPartition(Blocker.Code.NODE_UNAVAILABLE, partition, absentIds);
-            checkSubstitutes(partition);
+            // A substitute syncs only by a backfill, which the planner orders only where the partition fits.
+            addPartition(Blocker.Code.NO_SPACE, partition, layout.listSubstitutesWithoutSpace(partition));
         }
         List<Integer> fullIds = memberIds.stream()
                 .filter(id -> observation.getNode(id).lacksSpaceFor(partition)
@@ -153,20 +177,6 @@ final class StallAnalysis {
                             !isAbsent(id) && getContents(id).damagedPartitions().contains(partition))
                     .toList();
             addPartition(Blocker.Code.DAMAGED_COPIES, partition, damagedIds);
-        }
-    }
-
-    /** A substitute syncs only by a backfill, which the planner orders only where the partition fits. */
-    private void checkSubstitutes(int partition) {
-        Assignment assignment = map.getAssignment(partition);
-        for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
-            int memberId = assignment.current().getNodeId(slot);
-            if (assignment.isDeferred(memberId)
-                    && observation.isResponsive(memberId)
-                    && !layout.canBackfill(partition, memberId)
-                    && !layout.hasSpareNode(partition)) {
-                addPartition(Blocker.Code.NO_SPACE, partition, List.of(memberId));
-            }
         }
     }
 

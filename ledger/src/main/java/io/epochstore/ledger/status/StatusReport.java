@@ -5,12 +5,14 @@ import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.admin.api.OperationBlocker;
 import io.epochstore.admin.api.OperationStatus;
+import io.epochstore.admin.api.RelabelEffect;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.core.settings.Unit;
@@ -18,6 +20,7 @@ import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.Layout;
 import io.epochstore.ledger.planner.NodeObservation;
+import io.epochstore.ledger.planner.PlacementForecast;
 import io.epochstore.ledger.state.Blocker;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
@@ -56,12 +59,13 @@ public final class StatusReport {
     }
 
     public ClusterStatus describeCluster(MemberFacts member) {
-        List<ClusterStatus.Redundancy> redundancy = CopyCounter.countRedundancy(state, observation);
+        CopyCounter.CopyCounts copyCounts = CopyCounter.countCopies(state, observation);
+        List<ClusterStatus.Redundancy> redundancy = copyCounts.levels();
         List<OperationStatus> operations = state.listActiveOperations().stream()
                 .map(this::describeOperation)
                 .toList();
         List<HealthCheck> checks =
-                new HealthChecks(state, observation).listChecks(member, redundancy, operations, namespaces);
+                new HealthChecks(state, observation, layout).listChecks(member, copyCounts, operations, namespaces);
         NavigableMap<NodeState, Integer> nodesByState = new TreeMap<>();
         NavigableMap<NodeHealth, Integer> nodesByHealth = new TreeMap<>();
         long usedBytes = 0;
@@ -149,6 +153,7 @@ public final class StatusReport {
                 node.name(),
                 profile.rack(),
                 profile.host(),
+                node.state() == NodeState.RETIRED ? null : node.unapprovedLabels(),
                 node.endpoint().host() + ":" + node.endpoint().port(),
                 profile.httpUrl(),
                 node.state().name(),
@@ -233,7 +238,32 @@ public final class StatusReport {
                 bytesLeft,
                 bytesPerSecond,
                 bytesPerSecond == 0 ? null : Math.ceilDiv(bytesLeft, bytesPerSecond),
-                null);
+                null,
+                operation.getType() == OperationType.RELABEL
+                        ? new RelabelEffect(listLabelChanges(operation), null)
+                        : null);
+    }
+
+    /** Describes the dry run that has led from {@code oldState} to this report's state. */
+    public OperationStatus describePreview(Operation operation, LedgerState oldState) {
+        OperationStatus preview = describeOperation(operation.withoutId());
+        RelabelEffect relabel = preview.relabel();
+        if (relabel == null || !operation.isActive()) {
+            return preview;
+        }
+        var forecast = new RelabelEffect.Forecast(
+                PlacementForecast.describePlacement(oldState, observation),
+                PlacementForecast.describePlacement(state, observation),
+                PlacementForecast.computeForecast(state, observation).describePlacement());
+        return preview.withRelabel(new RelabelEffect(relabel.changes(), forecast));
+    }
+
+    private List<RelabelEffect.Change> listLabelChanges(Operation operation) {
+        return operation.labelChanges().stream()
+                .filter(change -> map.findNode(change.nodeId()) != null)
+                .map(change -> new RelabelEffect.Change(
+                        map.getNode(change.nodeId()).name(), change.oldLabels(), change.newLabels()))
+                .toList();
     }
 
     /** Returns null unless later operations have taken some, but not all, of the request's nodes. */

@@ -79,6 +79,7 @@ class FormerHolderResumeTest {
 
     private Operation startResume(double usedFraction, double growthFraction) {
         fixture.runOperation(OperationType.DRAIN, VICTIM);
+        fixture.partitionBlobCount = 1;
         diskBytes = (long) (FORMER_LOAD * RETAINED_PARTITION_BYTES / usedFraction);
         fixture.partitionBytes = Math.round(RETAINED_PARTITION_BYTES * (1 + growthFraction));
         reportUsage();

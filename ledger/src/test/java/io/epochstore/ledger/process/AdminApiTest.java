@@ -108,6 +108,45 @@ class AdminApiTest {
     }
 
     @Test
+    void servesARelabelAsDocumented() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            int leader = ledger.findLeader(1);
+            StubNode node = ledger.startNode("node-1");
+            ledger.startNode("node-2");
+            ledger.startNode("node-3");
+            ledger.sendChange(
+                            leader,
+                            "POST",
+                            "/v1/operations",
+                            "{'type': 'add', 'nodes': ['node-1', 'node-2', 'node-3']}")
+                    .requireStatus(202);
+            waitUntil(() -> assertThat(node.getMap().hasPlacement()).isTrue());
+
+            node.moveToRack("rack-of-node-2");
+
+            waitUntil(() -> assertThat(ledger.awaitFresh(leader, "/v1/nodes")
+                            .at("/nodes/0/unapproved_labels/rack")
+                            .asString(""))
+                    .isEqualTo("rack-of-node-2"));
+            assertThat(ledger.awaitFresh(leader, "/v1/cluster").findValuesAsString("code"))
+                    .contains("LABEL_UNAPPROVED");
+            JsonNode preview = ledger.sendChange(
+                            leader,
+                            "POST",
+                            "/v1/operations",
+                            "{'type': 'relabel', 'nodes': ['node-1'], 'dry_run': true}")
+                    .requireStatus(200);
+            assertThat(preview.at("/relabel/forecast").findValuesAsString("rack_count"))
+                    .containsExactly("3", "2", "2");
+            JsonNode operation = ledger.sendChange(
+                            leader, "POST", "/v1/operations", "{'type': 'relabel', 'nodes': ['node-1']}")
+                    .requireStatus(202);
+            assertThat(operation.at("/relabel/changes/0/old_labels/rack").asString())
+                    .isEqualTo("rack-of-node-1");
+        }
+    }
+
+    @Test
     void refusesMalformedRequestsOnNamespacesAndChangesNothing() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             ledger.sendChange(

@@ -2,6 +2,7 @@ package io.epochstore.ledger.process;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeLabels;
 import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -97,6 +98,21 @@ final class StubNode implements AutoCloseable {
         server.close();
         registration = createRegistration(
                 registration.clusterId(), registration.profile().endpoint().name(), registration.storeId());
+        registered = null;
+        server = startServer();
+    }
+
+    /** Restarts with the same data directory in another rack. */
+    void moveToRack(String rack) {
+        server.close();
+        LedgerRequest.Register next = createRegistration(
+                registration.clusterId(), registration.profile().endpoint().name(), registration.storeId());
+        registration = new LedgerRequest.Register(
+                next.clusterId(),
+                next.profile().withLabels(new NodeLabels(rack, next.profile().host())),
+                next.storeId(),
+                next.startId(),
+                0);
         registered = null;
         server = startServer();
     }

@@ -341,7 +341,8 @@ class NamespaceOperationTest {
                     LedgerFixture.createRequest(type),
                     new AdmissionEvidence(new TreeMap<>(), new TreeMap<>(), List.of()));
 
-            assertThat(VersionGate.findRejection(state, command) != null).isEqualTo(type.isRetention());
+            assertThat(VersionGate.findRejection(state, command) != null)
+                    .isEqualTo(type.isRetention() || type == OperationType.RELABEL);
         }
     }
 

@@ -66,6 +66,7 @@ enum SeededDefect {
             "ledger.state.Registration",
             "Assignments.replaceEpoch(assignment.syncedEpochs(), nodeId, 0)",
             "assignment.syncedEpochs()"),
+    REGISTRATION_APPROVES_LABELS("ledger.state.Registration", "old.state() == NodeState.PENDING", "true"),
     NO_REPLACEMENT_GATE("ledger.state.ReplacementGate", "return gate == null ||", "return true ||"),
     SAFE_TO_STOP_WITH_ONE_COPY("ledger.state.SafetyCheck", "return count >= MIN_LIVE_COPIES;", "return count >= 1;"),
     ADMISSION_WITHOUT_PROBES("ledger.state.RemovalAdmission", "&& evidence.hasResponded(node)", ""),

@@ -5,6 +5,7 @@ import { createChangeButton } from './controls.js';
 import { openPrompt, showPreviewError, showResult, takeReason } from './dialog.js';
 import { addDataListener, createElement, renderInto } from './dom.js';
 import { formatBytes, formatConstant, formatCount, formatInteger } from './format.js';
+import { createForecast, describeLabelChanges } from './labels.js';
 
 /** With more nodes or blobs than this, the dialog's title counts them and its text lists them. */
 const MAX_TITLE_NAMES = 3;
@@ -31,6 +32,10 @@ const ACTIONS = {
     isApplicable: (node) => node.state.endsWith('MAINTENANCE')
       || (node.state.startsWith('DRAIN') && selectedNodes.every(({ state }) => !state.endsWith('MAINTENANCE'))
         && (!node.retiring || selectedNodes.every(({ retiring }) => retiring))),
+  },
+  relabel: {
+    description: 'Approves the rack and host with which the nodes have restarted, and moves data to suit them.',
+    isApplicable: (node) => Boolean(node.unapproved_labels),
   },
   retire: {
     description: 'Drains live nodes or repairs dead ones, and then removes them for good.',
@@ -98,12 +103,12 @@ async function promptForOperation(request, notes) {
     isIrreversible,
     hasReason: true,
     submit: async () => {
-      // No safety check limits a declared loss or a resume, so it must not exceed what the user has seen. An
+      // No safety check limits a declared loss, a resume or a relabel, so it must not exceed what the user has seen. An
       // `expected_epoch` would fail throughout a repair, which makes several epochs a second.
-      if ((type === 'declare_loss' || type === 'resume') && !isSubmitted) {
+      if (['declare_loss', 'resume', 'relabel'].includes(type) && !isSubmitted) {
         const preview = await fetchPreview(request).catch((error) => showPreviewError(prompt, error, true));
         if (!preview) return false;
-        if (type === 'resume' ? preview.warning !== shownPreview.warning : preview.affected_partitions > shownPreview.affected_partitions) {
+        if (type === 'declare_loss' ? preview.affected_partitions > shownPreview.affected_partitions : preview.warning !== shownPreview.warning) {
           showPreview(preview, 'The cluster has changed; confirm again. ');
           return false;
         }
@@ -117,7 +122,7 @@ async function promptForOperation(request, notes) {
   const showPreview = (preview, prefix = '') => {
     shownPreview = preview;
     showResult(prompt, true, isIrreversible || preview.warning ? 'warning' : 'ok',
-      prefix + describePreview(preview) + preview.warning, preview.blockers);
+      prefix + describePreview(preview) + preview.warning, preview.blockers, preview.relabel?.forecast && createForecast(preview.relabel.forecast));
   };
   showResult(prompt, false, 'muted', 'Running the safety checks…');
   try {
@@ -127,13 +132,14 @@ async function promptForOperation(request, notes) {
   }
 }
 
-/** Returns the dry run of `request`, with a `warning` that names the drains and retires which it would undo, and a maintenance's settings. */
+/** Returns the dry run of `request`, with a `warning` that names the drains and retires which it would undo or the labels which it approves, and a maintenance's settings. */
 async function fetchPreview(request) {
   const preview = await previewOperation(request);
   const { nodes } = request.type === 'resume' ? await getDocument('/v1/nodes') : { nodes: [] };
   const drainedNodes = nodes.filter(({ name, state }) => request.nodes.includes(name) && state.startsWith('DRAIN'));
   const nodesByEffect = Object.groupBy(drainedNodes, ({ retiring }) => (retiring ? 'cancels the retire' : 'ends the drain'));
   const sentences = Object.entries(nodesByEffect).map(([effect, group]) => ` It ${effect} of ${group.map(({ name }) => name).join(', ')}.`);
+  if (preview.relabel) sentences.push(` It approves ${describeLabelChanges(preview.relabel.changes)}.`);
   const { settings } = request.type === 'maintenance' ? await getDocument('/v1/settings') : { settings: {} };
   return { ...preview, warning: sentences.join(''), timeLimit: settings.maintenance_timeout, verificationMaxAge: settings.verification_max_age };
 }
@@ -154,6 +160,7 @@ function describePreview(preview) {
   // `affected_partitions` omits the partitions that an add or a resume will move to its nodes.
   const movedCount = preview.type === 'declare_loss' ? 0 : preview.partitions_left;
   const partitions = formatCount(Math.max(preview.affected_partitions, movedCount), 'partition');
+  if (preview.relabel) return `Dry run: accepted. It moves about ${formatCount(preview.partitions_left, 'partition')} and ${formatBytes(preview.bytes_left)}.`;
   if (preview.digests.length > 0) return 'Dry run: accepted. No node has an intact copy of these blobs.';
   return preview.type === 'declare_loss'
     ? `Dry run: accepted. ${partitions} may lose blobs.`

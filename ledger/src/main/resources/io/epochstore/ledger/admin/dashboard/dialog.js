@@ -60,11 +60,11 @@ export function showError(prompt, error, canRetry) {
   }
 }
 
-export function showResult(prompt, canConfirm, className, message, blockers = []) {
+export function showResult(prompt, canConfirm, className, message, blockers = [], details = null) {
   if (prompt !== currentPrompt) return;
   getElement('action-confirm').disabled = !canConfirm;
   renderInto('action-result', createElement('p', { class: `result ${className}` }, message),
-    createBlockers('dialog', blockers));
+    details, createBlockers('dialog', blockers));
 }
 
 async function confirmPrompt(event) {

@@ -7,6 +7,7 @@ import {
   compareNames, formatBytes, formatConstant, formatCount, formatInteger, formatNames, formatPercentile, formatSeconds,
   formatShortNumber, UNKNOWN,
 } from './format.js';
+import { describeLabelChange } from './labels.js';
 import { STATUSES } from './statuses.js';
 
 /** Above this many visible nodes, each is a small square without its name. */
@@ -164,6 +165,7 @@ function describeNode(node) {
     'Verification age': node.verification_max_age && node.verification_max_age !== '0s' && node.verification_max_age,
     'Suspected by': createNameList(`accusers ${node.name}`, node.suspected_by, 3),
     Host: node.host,
+    Unapproved: node.unapproved_labels && describeLabelChange(node, node.unapproved_labels),
     Address: node.address,
     Version: node.version,
     Heartbeat: node.heartbeat_age_millis === null ? 'None'

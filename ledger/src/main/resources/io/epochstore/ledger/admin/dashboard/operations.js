@@ -3,6 +3,7 @@
 import { createChangeButton, createNameList } from './controls.js';
 import { createBar, createElement, renderInto } from './dom.js';
 import { formatByteRate, formatBytes, formatConstant, formatCount, formatSeconds, formatTime, UNKNOWN } from './format.js';
+import { describeLabelChanges } from './labels.js';
 
 const MAX_FINISHED_OPERATIONS = 20;
 const IRREVERSIBLE_TYPES = ['declare_loss', 'open_generation', 'purge'];
@@ -54,6 +55,7 @@ function createOperation(operation, isCurrent, isContinuable) {
       isCancellable && createChangeButton({ 'data-cancel': id, 'data-title': title }, 'Cancel'),
       isContinuable && createChangeButton({ 'data-request': JSON.stringify({ type, nodes, digests }) }, 'Continue')),
     createElement('p', { class: 'muted' }, facts.filter(Boolean).join(' · ')),
+    operation.relabel && createElement('p', {}, describeLabelChanges(operation.relabel.changes)),
     isCurrent && isActive(operation) && createProgress(operation),
     createBlockers(`operation ${id}`, operation.blockers));
 }

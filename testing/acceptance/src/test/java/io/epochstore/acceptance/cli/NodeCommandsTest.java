@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CommandResult;
 import io.epochstore.acceptance.fixture.Commands;
+import io.epochstore.admin.api.HistoryEntry;
 import io.epochstore.admin.api.NodeStatus;
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.launcher.LocalCluster;
 import io.epochstore.launcher.ProcessEntry;
@@ -65,6 +67,75 @@ class NodeCommandsTest {
 
         assertThat(cluster.findProcess("node-1")).isEmpty();
         assertBlobsReadable(digests);
+    }
+
+    @Test
+    void movesDataForAChangedRackOnlyOnceItIsApproved() {
+        fixture.startCluster(
+                ClusterFixture.createOptions().setLedgerCount(1).setNodeCount(5).setRackCount(4));
+        List<Digest> digests = putBlobs();
+        int partitionCount = getNode("node-1").partitionCount();
+
+        fixture.restartInRack("node-1", "rack-2");
+
+        fixture.getAdminClient().waitUntilSettled(ClusterFixture.TIMEOUT);
+        assertThat(getNode("node-1").rack()).isEqualTo("rack-1");
+        assertThat(getNode("node-1").partitionCount()).isEqualTo(partitionCount);
+        assertThat(runCommand("status"))
+                .contains(
+                        "LABEL_UNAPPROVED", "rack rack-1 -> rack-2", "restart them", "`epochstore node relabel node-1`")
+                .doesNotContain("SHARED_RACK");
+        assertThat(runCommand("node", "list")).contains("unapproved rack rack-1 -> rack-2");
+        fixture.runCli("node", "drain", "--rack", "rack-2").assertFailure(1, "unapproved rack or host");
+        fixture.runCli("node", "relabel", "node-2").assertFailure(1, "no unapproved label");
+        assertThat(runCommand("node", "relabel", "node-1", "--dry-run"))
+                .containsPattern("moves about [1-9]\\d* partitions")
+                .containsPattern("2 copies in a rack +0 +[1-9]\\d* +0")
+                .contains("node-1: rack rack-1 -> rack-2", "fullest node");
+        assertThat(getNode("node-1").rack()).isEqualTo("rack-1");
+
+        assertThat(runCommand("node", "relabel", "--host", "node-1")).contains("done");
+
+        assertThat(getNode("node-1").rack()).isEqualTo("rack-2");
+        assertThat(runCommand("status")).doesNotContain("LABEL_UNAPPROVED", "SHARED_RACK");
+        assertThat(fixture.getAdminClient().listHistory(0, 10_000))
+                .filteredOn(entry -> entry.reason().contains("rack rack-1 -> rack-2 (node-1)"))
+                .extracting(HistoryEntry::type)
+                .containsExactly("register", "relabel");
+        assertBlobsReadable(digests);
+    }
+
+    @Test
+    void addsTheReplacementOfADeadNodeBeforeItsRetire() {
+        LocalCluster cluster = fixture.startCluster(ClusterFixture.createOptions()
+                .setLedgerCount(1)
+                .setNodeCount(3)
+                .setRackCount(3)
+                .putSetting("down_timeout", "3s"));
+        List<Digest> digests = putBlobs();
+        cluster.killProcess("node-1");
+        fixture.getAdminClient()
+                .waitUntil(
+                        "node-1 to be DOWN",
+                        ClusterFixture.TIMEOUT,
+                        () -> getNode("node-1").health() == NodeHealth.DOWN);
+        String name = cluster.spawnNodes(1).getFirst();
+
+        runCommand("node", "add", name, "--timeout", "60s");
+
+        assertThat(getNode("node-1").health()).isEqualTo(NodeHealth.DOWN);
+        assertThat(getNode(name).partitionCount())
+                .isGreaterThanOrEqualTo(getNode(name).targetPartitionCount() * 9 / 10);
+        runCommand("node", "retire", "node-1");
+        assertBlobsReadable(digests);
+    }
+
+    private String runCommand(Object... arguments) {
+        return fixture.runCli(arguments).assertSuccess().stdout();
+    }
+
+    private NodeStatus getNode(String name) {
+        return fixture.getAdminClient().findNode(name).orElseThrow();
     }
 
     @Test

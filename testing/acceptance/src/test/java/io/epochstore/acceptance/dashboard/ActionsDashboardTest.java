@@ -91,6 +91,29 @@ class ActionsDashboardTest {
     }
 
     @Test
+    void previewsAndApprovesAChangedRack() {
+        fixture.restartInRack("node-1", "rack-2");
+        admin.waitForText("#checks", "LABEL_UNAPPROVED", "rack rack-1 -> rack-2");
+        admin.clickElement("[data-node=node-1]");
+        admin.waitForText("#node-details", "Unapproved\nrack rack-1 → rack-2");
+        admin.clickElement("[data-action=relabel]");
+        admin.waitForText(
+                "#action-result", "It approves rack rack-1 → rack-2 (node-1)", "After the moves", "Fullest node");
+        admin.saveScreenshot("relabel");
+
+        fixture.restartInRack("node-1", "rack-3");
+        admin.clickElement("#action-confirm");
+        admin.waitForText("#action-result", "confirm again", "rack rack-1 → rack-3");
+        admin.clickElement("#action-close");
+        runPreviewedChange("#checks [data-request*=relabel]");
+
+        waitForOperation("Relabel node-1", "done");
+        admin.waitForText("#history", "rack rack-1 -> rack-3 (node-1)");
+        assertThat(fixture.getAdminClient().findNode("node-1").orElseThrow().rack())
+                .isEqualTo("rack-3");
+    }
+
+    @Test
     void declaresTheLossOfDeadNodesAsACheckAdvises() {
         runAction("add", "Add", cluster.spawnNodes(1).getFirst());
         cluster.killProcess("node-1");

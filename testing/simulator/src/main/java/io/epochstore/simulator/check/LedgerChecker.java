@@ -88,6 +88,22 @@ public final class LedgerChecker implements ClusterListener {
             delta.changes().forEach(change -> checkReplacement(oldMap, map, change.partition()));
             checkRemovedNodes(map);
             checkVersions(transition.state());
+            if (command instanceof Command.RegisterNodes && oldMap.hasVersion4Rules()) {
+                checkLabels(oldMap, map);
+            }
+        }
+    }
+
+    private static void checkLabels(ClusterMap oldMap, ClusterMap map) {
+        for (NodeInfo node : oldMap.nodes()) {
+            Invariant.APPROVED_LABELS.require(
+                    node.state() == NodeState.PENDING
+                            || map.getNode(node.id())
+                                    .profile()
+                                    .getLabels()
+                                    .equals(node.profile().getLabels()),
+                    () -> "a registration changed %s to %s"
+                            .formatted(node.profile(), map.getNode(node.id()).profile()));
         }
     }
 

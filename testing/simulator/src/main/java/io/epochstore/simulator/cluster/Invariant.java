@@ -23,6 +23,8 @@ public enum Invariant {
     SAFE_REMOVAL,
     /** Promise 5: no acknowledgment without the ledger's majority. */
     MAJORITY_CHECK,
+    /** From version 4, no registration changes the rack or host by which an added node is placed. */
+    APPROVED_LABELS,
     /** Every registered node supports the committed version. */
     COMPATIBLE_VERSION,
     /** P2 and P3: no write is accepted in an epoch that the replica has left, or under another set, generation or declaration than its sender's. */

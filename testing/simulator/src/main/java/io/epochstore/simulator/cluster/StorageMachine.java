@@ -1,6 +1,7 @@
 package io.epochstore.simulator.cluster;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.NodeLabels;
 import io.epochstore.core.probe.ProbeSocket;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
@@ -35,9 +36,9 @@ public final class StorageMachine {
 
     private final Cluster cluster;
     private final Environment environment;
-    private final NodeConfig config;
     private final SimulatedDisk disk;
     private final DataDirectory directory;
+    private NodeConfig config;
     private @Nullable NodeProcess process;
 
     private double minDiskMillis = MIN_DISK_MILLIS;
@@ -189,6 +190,11 @@ public final class StorageMachine {
     public void restart() {
         stop(StopKind.KILL);
         start();
+    }
+
+    /** Edits the configuration, which the next start reads. */
+    public void setLabels(NodeLabels labels) {
+        config = new NodeConfig(config.clusterId(), config.profile().withLabels(labels), config.ledgerSeeds());
     }
 
     /** Stops the process. Later starts run {@code newRelease}. */

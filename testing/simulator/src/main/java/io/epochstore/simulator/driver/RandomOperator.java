@@ -2,6 +2,7 @@ package io.epochstore.simulator.driver;
 
 import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeLabels;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.state.Operation;
@@ -28,7 +29,9 @@ final class RandomOperator {
     void actRandomly() {
         List<Operation> active = cluster.log.getState().listActiveOperations();
         int choice = environment.random.nextInt(100);
-        if (choice < 22) {
+        if (environment.drawChance(0.12)) {
+            changeLabels();
+        } else if (choice < 22) {
             submitToRandomNodes(OperationType.DRAIN, state -> state == NodeState.ACTIVE);
         } else if (choice < 38) {
             submitToRandomNodes(OperationType.MAINTENANCE, state -> state == NodeState.ACTIVE);
@@ -46,6 +49,23 @@ final class RandomOperator {
             operator.cancelOperation(environment.pickElement(active).id());
         } else {
             operator.readViews();
+        }
+    }
+
+    /** Approves unapproved labels, or gives a node the rack or host of another, or a new rack. */
+    private void changeLabels() {
+        List<String> names = listNames(node -> node.unapprovedLabels() != null && node.state() != NodeState.RETIRED);
+        if (!names.isEmpty() && environment.drawChance(0.7)) {
+            operator.submitOperation(OperationType.RELABEL, names);
+            return;
+        }
+        StorageMachine machine = target.pickMachine();
+        StorageMachine other = environment.pickElement(cluster.listMachines());
+        machine.setLabels(new NodeLabels(
+                environment.drawChance(0.3) ? "new-rack" : other.getRack(),
+                (environment.drawChance(0.3) ? other : machine).getEndpoint().host()));
+        if (machine.isRunning()) {
+            machine.restart();
         }
     }
 
