@@ -80,7 +80,7 @@ build_jars() {
   rm -rf "$work_directory"
   mkdir "$work_directory"
   list_source_files '%p\0' | (cd "$root_directory" && xargs -0 cp --parents -t "$work_directory")
-  (cd "$work_directory" && mvn -B -q -T 1C -pl cli -am -Dmaven.test.skip -Dstyle.color=never package) \
+  (cd "$work_directory" && mvn -B -q -T 1C -pl cli -am -Dmaven.test.skip -Dstyle.color=never package && desugar_jars cli/target/lib) \
     >"$build_directory/build.log" 2>&1 </dev/null || {
     tail -n 40 "$build_directory/build.log" >&2
     exit_with_error "the build failed; its output is in $build_directory/build.log"
@@ -88,6 +88,15 @@ build_jars() {
   delete_unused_builds
   mv "$work_directory/cli/target/lib" "$lib_directory"
   rm -rf "$work_directory"
+}
+
+# Rewrites the project's jars in the directory $1, so that the program generates no class at run time. See
+# journal/build-time-classes.md.
+desugar_jars() {
+  mkdir "$1/desugared" &&
+    "$JAVA_HOME/bin/java" -XX:+UseSerialGC -XX:TieredStopAtLevel=1 -cp "$1/epochstore-cli.jar" \
+      io.epochstore.cli.desugar.JarDesugarer "$1/desugared" "$1"/epochstore-*.jar &&
+    mv "$1"/desugared/*.jar "$1" && rmdir "$1/desugared"
 }
 
 # Keeps the newest build, which a command may be about to run, and every build that a process has open.

@@ -1,6 +1,7 @@
 package io.epochstore.cli.server;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.codec.RecordCodecGenerator;
 import io.epochstore.net.RpcServer;
 import io.epochstore.node.StorageNode;
 import io.epochstore.store.BlobStore;
@@ -53,6 +54,7 @@ public final class ClassInitializer {
                     .map(JarEntry::getName)
                     .filter(name -> name.endsWith(CLASS_SUFFIX) && !name.endsWith("/package-info.class"))
                     .filter(name -> !name.startsWith(LAZY_PACKAGE_PATH))
+                    .filter(name -> !name.contains(RecordCodecGenerator.CLASS_NAME_INFIX))
                     .forEach(ClassInitializer::initializeClass);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -13,15 +13,18 @@ import java.lang.reflect.Type;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +102,40 @@ public final class Codecs {
         }
     }
 
+    private record NullableCodec(Codec<Object> codec) implements Codec<@Nullable Object> {
+        @Override
+        public void write(ByteBuf output, @Nullable Object value) {
+            output.writeBoolean(value != null);
+            if (value != null) {
+                codec.write(output, value);
+            }
+        }
+
+        @Override
+        public @Nullable Object read(ByteBuf input) {
+            return input.readBoolean() ? codec.read(input) : null;
+        }
+    }
+
+    private record ListCodec(Codec<Object> elementCodec) implements Codec<List<Object>> {
+        @Override
+        public void write(ByteBuf output, List<Object> list) {
+            writeVarLong(output, list.size());
+            for (Object element : list) {
+                elementCodec.write(output, element);
+            }
+        }
+
+        @Override
+        public List<Object> read(ByteBuf input) {
+            Object[] elements = new Object[readLength(input)];
+            for (int index = 0; index < elements.length; index++) {
+                elements[index] = elementCodec.read(input);
+            }
+            return List.of(elements);
+        }
+    }
+
     private Codecs() {}
 
     /** Returns the codec of this build's newest version. */
@@ -157,17 +194,31 @@ public final class Codecs {
                     _ -> absentValue);
         }
         Codec<Object> codec = deriveUntyped(component.getGenericType(), version);
-        if (!isNullable) {
-            return codec;
+        return isNullable ? new NullableCodec(codec) : codec;
+    }
+
+    /** Returns whether {@link #derive} accepts {@code type}, as a part of the {@code enclosingTypes}. Initializes no class. */
+    static boolean hasEncoding(Type type, Set<Type> enclosingTypes) {
+        if (SCALARS.containsKey(type) || type == Payload.class || type == NestedValue.class) {
+            return true;
         }
-        return new FunctionCodec<@Nullable Object>(
-                (output, value) -> {
-                    output.writeBoolean(value != null);
-                    if (value != null) {
-                        codec.write(output, value);
-                    }
-                },
-                input -> input.readBoolean() ? codec.read(input) : null);
+        Set<Type> path = new HashSet<>(enclosingTypes);
+        Predicate<Type> isEncodablePart = part -> hasEncoding(part, path);
+        return path.add(type)
+                && switch (type) {
+                    case Class<?> recordType
+                    when recordType.isRecord() ->
+                        Arrays.stream(recordType.getRecordComponents())
+                                .filter(component -> !component.isAnnotationPresent(Derived.class))
+                                .map(RecordComponent::getGenericType)
+                                .allMatch(isEncodablePart);
+                    case Class<?> other -> other.isEnum() || other.isSealed();
+                    case ParameterizedType generic ->
+                        (generic.getRawType() == List.class || generic.getRawType() == NavigableMap.class)
+                                && Arrays.stream(generic.getActualTypeArguments())
+                                        .allMatch(isEncodablePart);
+                    default -> false;
+                };
     }
 
     private static Codec<?> deriveComposite(Type type, int version) {
@@ -180,12 +231,12 @@ public final class Codecs {
                         (output, value) -> writeBytes(output, value.getBytes(version)),
                         input -> new NestedValue(version, readBytes(input), null));
             case Class<?> recordType
-            when recordType.isRecord() -> RecordCodecGenerator.generateCodec(recordType, version);
+            when recordType.isRecord() -> RecordCodecGenerator.createCodec(recordType, version);
             case Class<?> enumType when enumType.isEnum() -> createEnumCodec(enumType, version);
             case Class<?> sealedType when sealedType.isSealed() -> new SealedCodec(sealedType, version);
             case ParameterizedType list
             when list.getRawType().equals(List.class) ->
-                createListCodec(deriveUntyped(list.getActualTypeArguments()[0], version));
+                new ListCodec(deriveUntyped(list.getActualTypeArguments()[0], version));
             case ParameterizedType map
             when map.getRawType().equals(NavigableMap.class) ->
                 createMapCodec(
@@ -210,23 +261,6 @@ public final class Codecs {
                     writeVarLong(output, constant.ordinal());
                 },
                 input -> constants[(int) readVarLong(input)]);
-    }
-
-    private static Codec<List<Object>> createListCodec(Codec<Object> elementCodec) {
-        return create(
-                (output, list) -> {
-                    writeVarLong(output, list.size());
-                    for (Object element : list) {
-                        elementCodec.write(output, element);
-                    }
-                },
-                input -> {
-                    Object[] elements = new Object[readLength(input)];
-                    for (int index = 0; index < elements.length; index++) {
-                        elements[index] = elementCodec.read(input);
-                    }
-                    return List.of(elements);
-                });
     }
 
     private static Codec<NavigableMap<Object, Object>> createMapCodec(

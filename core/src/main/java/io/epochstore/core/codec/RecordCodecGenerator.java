@@ -1,17 +1,13 @@
 package io.epochstore.core.codec;
 
-import static java.lang.constant.ConstantDescs.CD_Class;
-import static java.lang.constant.ConstantDescs.CD_MethodHandles;
-import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
 import static java.lang.constant.ConstantDescs.CD_Object;
-import static java.lang.constant.ConstantDescs.CD_String;
 import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
-import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
 
+import io.epochstore.core.version.ProcessVersion;
 import io.netty.buffer.ByteBuf;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
@@ -21,8 +17,12 @@ import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * Generates the codec of a record, which is its components in declaration order. Each record gets its own class, in which
@@ -44,13 +44,15 @@ import java.util.List;
  * }
  * }</pre>
  */
-final class RecordCodecGenerator {
+public final class RecordCodecGenerator {
+    /** Stands between the record's name and the version in the name of a generated class, which only this class may initialize. */
+    public static final String CLASS_NAME_INFIX = "$$Codec";
+
+    private static final ScopedValue<List<Codec<?>>> COMPONENT_CODECS = ScopedValue.newInstance();
     private static final ClassDesc CODEC = describeClass(Codec.class);
     private static final MethodTypeDesc WRITE_TYPE =
             MethodTypeDesc.of(CD_void, describeClass(ByteBuf.class), CD_Object);
     private static final MethodTypeDesc READ_TYPE = MethodTypeDesc.of(CD_Object, describeClass(ByteBuf.class));
-    private static final MethodTypeDesc CLASS_DATA_TYPE =
-            MethodTypeDesc.of(CD_Object, CD_MethodHandles_Lookup, CD_String, CD_Class, CD_int);
     private static final int BUFFER_SLOT = 1;
     private static final int VALUE_SLOT = 2;
 
@@ -58,29 +60,59 @@ final class RecordCodecGenerator {
     private final ClassDesc codecClass;
     private final List<RecordComponent> components;
 
-    private RecordCodecGenerator(Class<?> type) {
+    private RecordCodecGenerator(Class<?> type, int version) {
         recordClass = describeClass(type);
-        codecClass = ClassDesc.of(type.getName() + "Codec");
+        codecClass = ClassDesc.of(getClassName(type, version));
         components = List.of(type.getRecordComponents());
     }
 
-    static Codec<?> generateCodec(Class<?> type, int version) {
-        var generator = new RecordCodecGenerator(type);
-        byte[] classBytes = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS)
-                .build(generator.codecClass, generator::addMembers);
-        List<Codec<?>> componentCodecs = Arrays.stream(type.getRecordComponents())
-                .<Codec<?>>map(component -> Codecs.deriveComponent(component, version))
-                .toList();
+    /**
+     * Returns the codec class of the record {@code type} for each version, or none if it has no encoding. The build adds them to the
+     * record's nest, so that the ahead-of-time cache can hold their profiles.
+     */
+    public static Map<ClassDesc, Consumer<ClassBuilder>> describeCodecClasses(Class<?> type) {
+        Map<ClassDesc, Consumer<ClassBuilder>> membersByName = new LinkedHashMap<>();
+        if (Codecs.hasEncoding(type, Set.of())) {
+            for (int version = 1; version <= ProcessVersion.CURRENT.maxVersion(); version++) {
+                var generator = new RecordCodecGenerator(type, version);
+                membersByName.put(generator.codecClass, generator::addMembers);
+            }
+        }
+        return membersByName;
+    }
+
+    /** Only for the static initializer of a generated class. */
+    public static Codec<?> getComponentCodec(int index) {
+        return COMPONENT_CODECS.get().get(index);
+    }
+
+    static Codec<?> createCodec(Class<?> type, int version) {
+        List<Codec<?>> componentCodecs = new ArrayList<>();
+        for (RecordComponent component : type.getRecordComponents()) {
+            componentCodecs.add(Codecs.deriveComponent(component, version));
+        }
         try {
-            // A member of the record's nest may use a private record.
-            Class<?> generated = MethodHandles.privateLookupIn(type, MethodHandles.lookup())
-                    .defineHiddenClassWithClassData(
-                            classBytes, componentCodecs, true, MethodHandles.Lookup.ClassOption.NESTMATE)
-                    .lookupClass();
-            return (Codec<?>) generated.getConstructor().newInstance();
+            Class<?> prebuiltClass = Class.forName(type.getModule(), getClassName(type, version));
+            Class<?> codecClass = prebuiltClass != null ? prebuiltClass : defineHiddenClass(type, version);
+            return (Codec<?>) ScopedValue.where(COMPONENT_CODECS, componentCodecs)
+                    .call(() -> codecClass.getConstructor().newInstance());
         } catch (ReflectiveOperationException e) {
             throw new IllegalArgumentException("cannot access record type=" + type.getName(), e);
         }
+    }
+
+    private static String getClassName(Class<?> type, int version) {
+        return type.getName() + CLASS_NAME_INFIX + version;
+    }
+
+    /** A member of the record's nest may use a private record. */
+    private static Class<?> defineHiddenClass(Class<?> type, int version) throws IllegalAccessException {
+        var generator = new RecordCodecGenerator(type, version);
+        byte[] classBytes = ClassFile.of(ClassFile.StackMapsOption.DROP_STACK_MAPS)
+                .build(generator.codecClass, generator::addMembers);
+        return MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                .defineHiddenClass(classBytes, false, MethodHandles.Lookup.ClassOption.NESTMATE)
+                .lookupClass();
     }
 
     private void addMembers(ClassBuilder builder) {
@@ -95,12 +127,11 @@ final class RecordCodecGenerator {
 
     private void emitFieldInitializer(CodeBuilder code) {
         for (int index = 0; index < components.size(); index++) {
-            code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
-                    .loadConstant(DEFAULT_NAME)
-                    .loadConstant(CODEC)
-                    .loadConstant(index)
-                    .invokestatic(CD_MethodHandles, "classDataAt", CLASS_DATA_TYPE)
-                    .checkcast(CODEC)
+            code.loadConstant(index)
+                    .invokestatic(
+                            describeClass(RecordCodecGenerator.class),
+                            "getComponentCodec",
+                            MethodTypeDesc.of(CODEC, CD_int))
                     .putstatic(codecClass, components.get(index).getName(), CODEC);
         }
         code.return_();
