@@ -2,25 +2,15 @@
 # The JVM's ahead-of-time caches, one for each KIND of process: client, server or ledger. Sourced by bin/epochstore after it has
 # set root_directory, cache_directory and jar.
 
-cpu_key=
-
-# Prints the model and features of the first CPU, for x86 and ARM. A cache holds machine code that may use any of them.
-describe_cpu() {
-  uname -m
-  sed -En '/^$/q; /^(vendor_id|cpu|cpu family|model|model name|stepping|flags|Features|CPU [a-z]+|isa)[[:space:]]*:/p' /proc/cpuinfo 2>/dev/null ||
-    uname -n
-}
-
-# Sets cache_file to the cache of KIND $1 for the present CPU, JDK, program and options. The file may not exist. Its name
-# starts with cache_prefix, which only this CPU's caches share, since machines may share a home directory.
+# Sets cache_file to the cache of KIND $1 for the present architecture, JDK, program and options. The file may not exist. Its
+# name starts with cache_prefix, which only this architecture's caches share, since machines may share a home directory.
 locate_cache() {
   local key
-  cpu_key=${cpu_key:-$(describe_cpu | sha256sum)}
   key=$({
     stat -L -c '%n %s %Y' "${jar:?}" "$JAVA_HOME"/lib/*/libjvm.* "${root_directory:?}/conf/${1/ledger/server}-jvm.options"
     cat "$JAVA_HOME/release"
   } | sha256sum)
-  cache_prefix=${cache_directory:?}/$1-${cpu_key:0:16}
+  cache_prefix=${cache_directory:?}/$1-$HOSTTYPE
   cache_file=$cache_prefix-${key:0:16}.aot
 }
 

@@ -164,12 +164,11 @@ final class CallSiteMethods {
     }
 
     private static void emitAppend(CodeBuilder code, ClassDesc type) {
-        ClassDesc parameterType =
-                switch (TypeKind.from(type)) {
-                    case BYTE, SHORT -> CD_int;
-                    case REFERENCE -> type.equals(CD_String) ? CD_String : CD_Object;
-                    default -> type;
-                };
+        ClassDesc parameterType = switch (TypeKind.from(type)) {
+            case BYTE, SHORT -> CD_int;
+            case REFERENCE -> type.equals(CD_String) ? CD_String : CD_Object;
+            default -> type;
+        };
         code.invokevirtual(STRING_BUILDER, "append", MethodTypeDesc.of(STRING_BUILDER, parameterType));
     }
 

@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -28,47 +27,13 @@ final class TrainingCluster implements AutoCloseable {
     private static final String HEAP_SIZE = "384m";
     private static final String UNRECORDED_OPTIONS = "-XX:TieredStopAtLevel=1";
 
-    /** A server compiles every method that its recording has compiled. These are hot only while a process starts. */
-    private static final List<String> START_ONLY_CLASSES = List.of(
-            "java.lang.classfile.*",
-            "java.lang.constant.*",
-            "java.lang.invoke.InvokerBytecodeGenerator*",
-            "java.lang.invoke.Class*",
-            "java.lang.invoke.LambdaForm",
-            "java.lang.invoke.LambdaForm$Name*",
-            "java.lang.invoke.LambdaFormBuffer",
-            "java.lang.invoke.LambdaFormEditor*",
-            "java.lang.invoke.MemberName*",
-            "java.lang.invoke.MethodHandleNatives",
-            "java.lang.invoke.MethodHandles*",
-            "java.lang.reflect.*",
-            "java.util.jar.*",
-            "java.util.zip.Inflater*",
-            "java.util.zip.Zip*",
-            "jdk.internal.classfile.*",
-            "jdk.internal.constant.*",
-            "jdk.internal.foreign.abi.*",
-            "jdk.internal.jimage.*",
-            "jdk.internal.loader.*",
-            "jdk.jfr.*",
-            "picocli.*",
-            "sun.invoke.*",
-            "sun.reflect.*",
-            "sun.util.locale.*");
-
     /**
-     * A method that the whole training calls under 1,000 times costs less to interpret than to compile at every start. The optimizing
-     * compiler has its default thresholds, since only the methods that reach it leave their profiles in the cache.
+     * The optimizing compiler never takes over, since a method's profile would end there. So each profile covers all steps of the
+     * training. See {@code journal/compilation-policy.md}.
      */
     private static final String RECORDING_OPTIONS = """
-            -XX:AOTMode=record -XX:CompileCommand=quiet
-            -XX:Tier0InvokeNotifyFreqLog=9 -XX:Tier3InvocationThreshold=1000 -XX:Tier3MinInvocationThreshold=500 -XX:Tier3CompileThreshold=5000
-            -XX:Tier2InvokeNotifyFreqLog=11 -XX:Tier2BackedgeNotifyFreqLog=14 -XX:Tier4InvocationThreshold=5000
-            -XX:Tier4MinInvocationThreshold=600 -XX:Tier4CompileThreshold=15000 -XX:Tier4BackEdgeThreshold=40000
-            """
-            + START_ONLY_CLASSES.stream()
-                    .map("-XX:CompileCommand=exclude,%s::*"::formatted)
-                    .collect(Collectors.joining(" "));
+            -XX:AOTMode=record -XX:Tier4InvocationThreshold=2000000000 -XX:Tier4MinInvocationThreshold=2000000000
+            -XX:Tier4CompileThreshold=2000000000 -XX:Tier4BackEdgeThreshold=2000000000""";
 
     private final Path directory;
     private final Process cleaner;

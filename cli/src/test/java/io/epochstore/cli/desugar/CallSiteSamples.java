@@ -23,13 +23,15 @@ import java.util.function.ToLongFunction;
 
 /** Uses each kind of call site that {@link Desugarer} replaces, and returns the results. */
 public final class CallSiteSamples implements Callable<List<Object>> {
-    private record Primitives(boolean flag, byte tiny, char letter, short small, int count, long size, float rate, double share) {}
+    private record Primitives(
+            boolean flag, byte tiny, char letter, short small, int count, long size, float rate, double share) {}
 
     private record Named(String name, Object value) {}
 
     private record Empty() {}
 
-    private record Message(long id, List<String> names, @Since(3) int count) {}
+    private record Message(
+            long id, List<String> names, @Since(3) int count) {}
 
     private interface Greeter {
         default Supplier<String> createGreeting(String name) {

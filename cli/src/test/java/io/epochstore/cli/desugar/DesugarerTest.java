@@ -29,7 +29,8 @@ class DesugarerTest {
     static void desugarSamples(@TempDir Path directory) throws IOException, ClassNotFoundException {
         List<byte[]> classFiles = new ArrayList<>();
         for (Class<?> type : CallSiteSamples.class.getNestMembers()) {
-            try (InputStream input = TEST_LOADER.getResourceAsStream(type.getName().replace('.', '/') + ".class")) {
+            try (InputStream input =
+                    TEST_LOADER.getResourceAsStream(type.getName().replace('.', '/') + ".class")) {
                 classFiles.add(input.readAllBytes());
             }
         }
@@ -69,7 +70,8 @@ class DesugarerTest {
 
     @Test
     void codecUsesThePrebuiltClass() throws ReflectiveOperationException {
-        Class<?> codecClass = (Class<?>) desugaredSamples.getMethod("getCodecClass").invoke(null);
+        Class<?> codecClass =
+                (Class<?>) desugaredSamples.getMethod("getCodecClass").invoke(null);
 
         assertThat(codecClass.isHidden()).isFalse();
         assertThat(CallSiteSamples.getCodecClass().isHidden()).isTrue();

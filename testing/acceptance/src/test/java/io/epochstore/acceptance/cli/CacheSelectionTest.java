@@ -8,15 +8,18 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which ahead-of-time cache {@code bin/epochstore} selects, with a stub JDK and a private {@code /proc/cpuinfo}. */
 class CacheSelectionTest {
     private static final String CACHE_OPTION = "-XX:AOTCache=";
+    private static final String CODE_MESSAGE = "AOT code entries";
 
     @TempDir
     Path directory;
@@ -42,30 +45,40 @@ class CacheSelectionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({
-        "cpuinfo, 85, 106",
-        "cpuinfo, avx512f, sse",
-        "cpuinfo, 0xd0c, 0xd40",
-        "jdk/release, +36, +37",
-        "jdk/lib/server/libjvm.so, first, second"
-    })
-    void ignoresTheCacheOfAnotherCpuOrJdk(String fileName, String oldText, String newText) throws IOException {
+    @CsvSource({"jdk/release, +36, +37", "jdk/lib/server/libjvm.so, first, second"})
+    void ignoresTheCacheOfAnotherJdk(String fileName, String oldText, String newText) throws IOException {
         replaceText(fileName, oldText, newText);
 
         assertThat(runCommand("server")).doesNotContain(".aot");
     }
 
     @Test
-    void machinesThatShareADirectoryKeepTheirOwnCaches() throws IOException {
+    void usesTheCacheOfAnotherCpuModel() throws IOException {
         String firstArguments = runCommand("server");
         replaceText("cpuinfo", "85", "106");
-        runCommand("train");
-        assertThat(runCommand("server")).contains(CACHE_OPTION).isNotEqualTo(firstArguments);
-
-        replaceText("cpuinfo", "106", "85");
-        replaceText("cpuinfo", "2000", "3000");
+        replaceText("cpuinfo", "avx512f", "sse");
 
         assertThat(runCommand("server")).contains(CACHE_OPTION).isEqualTo(firstArguments);
+    }
+
+    /** Machine code in a cache may use instructions that another CPU model lacks. */
+    @ParameterizedTest
+    @ValueSource(strings = {"client", "server"})
+    void realCacheHasNoMachineCode(String kind) {
+        String options = "@" + Commands.CHECKOUT.resolve("conf/" + kind + "-jvm.options");
+
+        assertThat(createRealCache(options)).doesNotContain(CODE_MESSAGE);
+        assertThat(createRealCache(options, "-XX:+AOTAdapterCaching")).contains(CODE_MESSAGE);
+    }
+
+    /** Returns the JVM's log of the code that it has saved. */
+    private String createRealCache(String... options) {
+        ProcessBuilder builder = Commands.createProgram(Path.of(System.getProperty("java.home"), "bin", "java"));
+        builder.command().addAll(List.of(options));
+        builder.command().addAll(List.of("-Xlog:aot+codecache+exit", "-XX:AOTCacheOutput=real.aot", "-version"));
+        return Commands.runProcess(builder.directory(directory.toFile()))
+                .assertSuccess()
+                .stdout();
     }
 
     private String runCommand(String command) {
