@@ -12,7 +12,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [placement-changes](placement-changes.md) | A move switches the write set, and the old set settles later | Joint write quorums; an epoch for each partition |
 | [partition-epochs](partition-epochs.md) | A write is fenced by its partition's last change, lookups keep their answers across other epochs, and substitutes return in batches | A change epoch stored in the map, or tracked from deltas |
-| [operations-under-load](operations-under-load.md) | Admission collects its evidence over up to 9 s | Accepting and waiting; judging a drain by its own nodes |
+| [operations-under-load](operations-under-load.md) | Admission collects its evidence over up to 9 s | Accepting and waiting; judging a drain by its own nodes; counting a silent third copy |
 | [cover-rules](cover-rules.md) | A cover omits a `FAILED` member only with evidence; former holders are in the map; a declared loss has two commands | **Omitting any one silent member (false "not found" after two old disks)**; omitting any `FAILED` member; declaring the loss of a set; former holders known only to the leader |
 | [copy-rule](copy-rule.md) | Live copies are the minimum over the groups of blobs | Any synced epoch as "has everything"; counting only nodes that hold every set |
 | [majority-check](majority-check.md) | Writes and misses read a majority's log indexes, by datagrams with an HMAC, relayed only above 300 nodes | Ratis's linearizable read (stale); a no-op for each read; rounds of probes; trusted relays |

@@ -38,6 +38,13 @@ They were done after 11 to 14 s. That is one seed, with almost no data.
 Completion still needs one moment in which all of an operation's partitions permit the stop, since that is what "safe to stop" says. Above it took 3 to 10 s more.
 A drain of 10 among 240 nodes needs about all 230 others to be sound at that moment. If each is silent or lagging with an independent probability p, that has the probability (1 - p)^230: 10% at 1%, and 0.1% at 3%. That is a calculation; no run has shown a stall.
 
+| Option for a drain or retire | Verdict |
+|---|---|
+| Count a member that lags among the 3 copies of the settled blobs | Chosen. It holds those blobs. The 2 live copies of all blobs still exclude it, so lag delays the end only on two members of one partition |
+| Count a third member that has been silent for less than `down_timeout` | Not built. A drained node would stay safe to stop for 10 s instead of 2 after a crash of that member, which is the window of [a fixed bug](bugs/drained-node-counts-corrupt-copy.md). Reconsider it if a fleet's drain stalls on silent nodes |
+
+A maintenance keeps its rule: beside a substitute without a backfill, both peers are the 2 live copies. Smaller batches have fewer peers.
+
 The leader also proposed completions only from a plan without any move in the cluster, which the waves of a concurrent add make rare. A drain, retire or maintenance is complete by P8 alone, so it no longer waits for that (`CompletionTest`).
 
 ## Waves

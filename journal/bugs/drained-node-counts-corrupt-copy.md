@@ -13,7 +13,7 @@ node's data when nothing is wrong, and says little about a node that is stopped 
 It needs [upgraded nodes](old-peer-counts-corrupt-copy.md).
 
 **Cost.** While a member is absent, its peers read the partitions that it shares with a drained node, which is not safe to stop until then. After that,
-`safe_to_stop` is false from each epoch until the peers' next heartbeats. A member that is live but damaged or lagging starts no verification, so the drained
+`safe_to_stop` is false from each epoch until the peers' next heartbeats. A member that is live but damaged starts no verification, so the drained
 node is not safe to stop, and its drain shows `TOO_FEW_COPIES`, until that member recovers or is `DOWN`.
 
 **Test.** `MaintenanceVerificationTest.drainedNodeIsSafeToStopWithTwoLiveCopiesOnlyOnceTheyAreVerified`; `bin/reproduce drained-node-counts-corrupt-copy`.

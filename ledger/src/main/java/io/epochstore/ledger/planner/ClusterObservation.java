@@ -47,14 +47,26 @@ public record ClusterObservation(
 
     /** Whether the node serves, and knows of no damaged or missing copy in the partition. */
     public boolean isSoundHolder(int nodeId, int partition) {
+        return isIntactHolder(nodeId, partition)
+                && !getNode(nodeId).contents().laggingPartitions().contains(partition);
+    }
+
+    private boolean isIntactHolder(int nodeId, int partition) {
         NodeObservation node = getNode(nodeId);
-        return node.isServing()
-                && !node.contents().damagedPartitions().contains(partition)
-                && !node.contents().laggingPartitions().contains(partition);
+        return node.isServing() && !node.contents().damagedPartitions().contains(partition);
     }
 
     /** Returns the filter that decides by the heartbeats whether a node may stop. */
     public HolderFilter createStopFilter() {
+        return createFilter(/* needsVerification= */ true);
+    }
+
+    /** As {@link #createStopFilter}, as if every verification had ended. */
+    public HolderFilter createVerifiedStopFilter() {
+        return createFilter(/* needsVerification= */ false);
+    }
+
+    private HolderFilter createFilter(boolean needsVerification) {
         return new HolderFilter() {
             @Override
             public boolean isCounted(int nodeId, int partition) {
@@ -62,10 +74,16 @@ public record ClusterObservation(
             }
 
             @Override
+            public boolean isCountedForSettledBlobs(int nodeId, int partition) {
+                return isIntactHolder(nodeId, partition);
+            }
+
+            @Override
             public boolean hasVerified(int nodeId, int partition, long epoch) {
                 NodeObservation node = getNode(nodeId);
-                return node.adoptedEpoch() >= epoch
-                        && !node.contents().unverifiedPartitions().contains(partition);
+                return !needsVerification
+                        || (node.adoptedEpoch() >= epoch
+                                && !node.contents().unverifiedPartitions().contains(partition));
             }
         };
     }

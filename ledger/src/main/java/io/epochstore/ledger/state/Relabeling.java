@@ -38,7 +38,8 @@ public final class Relabeling {
         List<LabelChange> reversals = operation.labelChanges().stream()
                 .filter(change ->
                         operation.nodeIds().contains(change.nodeId()) && draft.findNode(change.nodeId()) != null)
-                .map(change -> new LabelChange(change.nodeId(), change.newLabels(), change.oldLabels()))
+                .map(change -> new LabelChange(
+                        change.nodeId(), /* oldLabels= */ change.newLabels(), /* newLabels= */ change.oldLabels()))
                 .toList();
         applyChanges(draft, reversals);
         return reversals;

@@ -101,10 +101,10 @@ public final class SafetyCheck {
         }
         IntPredicate isCounted = id -> map.getNode(id).isLive() && filter.isCounted(id, partition);
         if (!map.isVerifiedForFormerHolder(assignment)) {
-            // A damaged or lagging third copy must not block the removal of a failed node. Its heartbeat must be of
-            // this epoch.
-            IntPredicate isPresent = isCounted.or(
-                    id -> node.isGone() && map.getNode(id).isLive() && filter.hasVerified(id, partition, map.epoch()));
+            // A damaged third copy must not block the removal of a failed node. Its heartbeat must be of this epoch.
+            IntPredicate isPresent = id -> map.getNode(id).isLive()
+                    && (filter.isCountedForSettledBlobs(id, partition)
+                            || (node.isGone() && filter.hasVerified(id, partition, map.epoch())));
             return CopyRule.countCopiesOfSettledBlobs(map, assignment, isPresent) > MIN_LIVE_COPIES;
         }
         // The map does not record since when the verification is needed, so only a heartbeat of this epoch is evidence.

@@ -195,9 +195,10 @@ final class StallAnalysis {
             if (assignment.formerHolderIds().stream()
                     .anyMatch(id -> leavingIds.contains(id)
                             && !(type == OperationType.DRAIN
-                                    ? SafetyCheck.permitsStop(map, partition, id, observation::isSoundHolder)
+                                    ? SafetyCheck.permitsStop(
+                                            map, partition, id, observation.createVerifiedStopFilter())
                                     : SafetyCheck.permitsStopWithoutUnknownDamage(
-                                            map, partition, id, observation::isSoundHolder)))) {
+                                            map, partition, id, observation.createVerifiedStopFilter())))) {
                 List<Integer> uncountedIds = assignment.current().listNodeIds().stream()
                         .filter(id -> isAbsent(id)
                                 || !CopyRule.holdsEndedSets(map, assignment, id)

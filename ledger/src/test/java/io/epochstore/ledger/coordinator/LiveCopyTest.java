@@ -19,9 +19,11 @@ import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that lacks blobs is no copy of them: in admission, completion, "safe to stop", batches and status. */
@@ -210,6 +212,26 @@ class LiveCopyTest {
         peers.forEach(peer -> peer.reachesLedger = true);
         fixture.runSeconds(3);
         assertThat(fixture.describeNode("node-1").state()).isEqualTo(NodeState.DRAINED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0, 0, true", "2, 0, 0, false", "1, 1, 0, false", "0, 1, 0, false", "0, 0, 1, false"})
+    void drainedNodeIsSafeToStopWithOneLaggingMemberButNoDamagedOrSilentOne(
+            int laggingCount, int damagedCount, int silentCount, boolean expectsSafeToStop) {
+        fixture = new CoordinatorFixture(4, 4);
+        fixture.runOperation(DRAIN, "node-1");
+        List<Integer> partitions = IntStream.range(0, fixture.getState().map().getPartitionCount())
+                .boxed()
+                .toList();
+        List<FakeNode> peers =
+                List.of(fixture.nodes.get("node-2"), fixture.nodes.get("node-3"), fixture.nodes.get("node-4"));
+
+        peers.subList(0, laggingCount).forEach(peer -> peer.laggingPartitions = partitions);
+        peers.subList(0, damagedCount).forEach(peer -> peer.damagedPartitions = partitions);
+        peers.subList(0, silentCount).forEach(peer -> peer.reachesLedger = false);
+        fixture.runSeconds(4);
+
+        assertThat(fixture.describeNode("node-1").safeToStop()).isEqualTo(expectsSafeToStop);
     }
 
     @Test
