@@ -55,6 +55,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [declared-former-holder-safe-to-stop](declared-former-holder-safe-to-stop.md)
 - [absent-blobs-reserve-space-of-second-copy](absent-blobs-reserve-space-of-second-copy.md)
 - [start-deletes-unopened-compacted-copy](start-deletes-unopened-compacted-copy.md)
+- [unread-repair-supersedes-claim-record](unread-repair-supersedes-claim-record.md)
 - [deleted-blobs-block-backfill](deleted-blobs-block-backfill.md)
 - [empty-tail-admits-maintenance](empty-tail-admits-maintenance.md)
 - [maintenance-of-only-holder-accepted](maintenance-of-only-holder-accepted.md)

@@ -110,6 +110,29 @@ final class RescanTest {
         assertRestored(FIRST, OTHER);
     }
 
+    /** The second repair cannot see the first, and so relies on the claim record that the first has superseded. */
+    @Test
+    void keepsClaimWhoseUnreadRepairWasReplaced() {
+        Claim renewed = new Claim(FIRST.namespaceId(), FIRST.generation() + 1);
+        fixture.appendClaim(blob, renewed);
+        fixture.appendClaim(blob, OTHER);
+        fixture.restart();
+        fixture.corruptBlob(blob, SimulatedDisk.RecordPart.CONTENT);
+        assertThat(fixture.verifyBlob(blob)).isEqualTo(CopyState.DAMAGED);
+        fixture.writeBlob(blob, OTHER);
+        restartWithUnreadablePage(blob);
+        fixture.writeBlob(blob, renewed);
+        assertThat(fixture.store.listClaims(blob.digest())).containsExactlyInAnyOrder(renewed, OTHER);
+
+        fixture.disk.clearReadFaults();
+        fixture.restart();
+
+        assertRestored(renewed, OTHER);
+        fixture.runForSeconds(60);
+        fixture.restartAfterPowerLoss();
+        assertRestored(renewed, OTHER);
+    }
+
     @Test
     void restoresUnreadClaimWhoseContentIsInAnotherSegment() {
         TestBlob ended = TestBlob.createRandom(fixture.random, 100_000);

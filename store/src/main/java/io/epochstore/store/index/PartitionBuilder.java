@@ -1,10 +1,14 @@
 package io.epochstore.store.index;
 
+import io.epochstore.core.Digest;
 import io.epochstore.store.format.Checkpoint;
 import io.epochstore.store.format.Copy;
 import io.epochstore.store.index.IndexBuilder.Condition;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -16,6 +20,8 @@ import java.util.stream.IntStream;
 final class PartitionBuilder {
     record Result(Partition partition, boolean matchesCheckpoint, long sequenceLimit, Garbage unindexedFiles) {}
 
+    private record DigestClaim(Digest digest, int claimId) {}
+
     private final IndexContext context;
     private final Checkpoint checkpoint;
     private final Checkpoint.Partition state;
@@ -25,6 +31,9 @@ final class PartitionBuilder {
 
     /** The sequences of the copies that this recovery has found damaged. */
     private final Set<Long> newlyDamagedSequences = new HashSet<>();
+
+    /** The sequences of the records that are not replayed. */
+    private final Set<Long> removedSequences;
 
     /** {@code found} is freed by {@link #build}. */
     PartitionBuilder(
@@ -38,6 +47,7 @@ final class PartitionBuilder {
         this.state = state;
         this.found = found;
         this.conditions = conditions;
+        removedSequences = new LinkedHashSet<>(state.removedSequences());
         foundSequences = new long[found.getLength()];
         Arrays.setAll(foundSequences, found::getSequence);
     }
@@ -45,11 +55,16 @@ final class PartitionBuilder {
     Result build() {
         int[] order = orderBySequence(selectRecords());
         Partition partition = new Partition(context, state.partition(), order.length, state.releasedBelow(), 0);
-        partition.removedSequences.addAll(state.removedSequences());
+        partition.removedSequences.addAll(removedSequences);
         partition.discardedBelow.putAll(state.discardedBelow());
         // Recovery derives the segments' garbage from what is indexed in the end.
         GarbageList ignoredGarbage = new GarbageList(context);
         long checkpointedHash = replayRecords(partition, order, ignoredGarbage);
+        if (removeSupersedingRecords(partition, order)) {
+            ignoredGarbage.free();
+            partition.log.free();
+            return build();
+        }
         boolean hasLostClaim = removeInvalidEntries(partition, ignoredGarbage);
         ignoredGarbage.free();
         Garbage unindexedFiles = collectUnindexedFiles(partition.log);
@@ -117,13 +132,43 @@ final class PartitionBuilder {
             }
             if (partition.hasEnded(index)) {
                 partition.removeEntry(index, garbage);
-            } else if (!log.hasClaimRecord(index) && log.getEntry(index).copy().sequence() != log.getSequence(index)) {
+            } else if (isOnlyInReplacedCopy(log, index)) {
                 partition.removedSequences.add(log.getSequence(index));
                 partition.removeEntry(index, garbage);
                 hasLostClaim = true;
             }
         }
         return hasLostClaim;
+    }
+
+    private static boolean isOnlyInReplacedCopy(PartitionLog log, int index) {
+        return !log.hasClaimRecord(index) && log.getEntry(index).copy().sequence() != log.getSequence(index);
+    }
+
+    /**
+     * Excludes each replaced copy that has superseded a record of its own claim, and returns whether there was one. A start that could not
+     * read such a copy has relied on that record, which the next replay then keeps.
+     */
+    private boolean removeSupersedingRecords(Partition partition, int[] order) {
+        PartitionLog log = partition.log;
+        Map<DigestClaim, Long> sequencesByClaim = new HashMap<>();
+        for (int index = 0; index < log.getLength(); index++) {
+            if (!log.isRemoved(index) && !partition.hasEnded(index) && isOnlyInReplacedCopy(log, index)) {
+                sequencesByClaim.put(
+                        new DigestClaim(log.getEntry(index).getDigest(), log.getClaimId(index)),
+                        log.getSequence(index));
+            }
+        }
+        boolean hasRemovedRecord = false;
+        for (int rank = 0; rank < order.length && !sequencesByClaim.isEmpty(); rank++) {
+            int foundIndex = order[rank];
+            if (isClaimRecord(foundIndex) && hasLiveClaim(foundIndex)) {
+                Long sequence = sequencesByClaim.remove(
+                        new DigestClaim(found.getDigest(foundIndex), found.getClaimId(foundIndex)));
+                hasRemovedRecord |= sequence != null && removedSequences.add(sequence);
+            }
+        }
+        return hasRemovedRecord;
     }
 
     private Garbage collectUnindexedFiles(PartitionLog log) {
@@ -145,7 +190,6 @@ final class PartitionBuilder {
 
     /** Returns the indexes into {@link #found} of the records with a live claim, and of the copies that such a claim may need. */
     private int[] selectRecords() {
-        Set<Long> removedSequences = new HashSet<>(state.removedSequences());
         boolean hasLiveClaimRecord = IntStream.range(0, found.getLength())
                 .anyMatch(foundIndex -> isClaimRecord(foundIndex) && hasLiveClaim(foundIndex));
         return IntStream.range(0, found.getLength())
