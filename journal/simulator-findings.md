@@ -74,9 +74,21 @@ and a second copy that fits in the store's reserve. Only a larger blob must now 
 
 ## Seed 12602249: a holder that the reader learns is retired
 
-`READABLE` failed once, on a commit that was later rebased. A client began a read with a map in which the only reachable holder was up, learned during the read that it was retired, and answered "unavailable".
-The checker exempts a retired holder only by the map at the read's start. Nothing was changed, and it is not settled whether the client should still ask that holder.
+`READABLE` failed once, on a commit that was later rebased; four commits around it pass that seed. A client began a read with a map in which the only reachable holder was up, learned during the read that it was retired, and answered "unavailable".
+A `FAILED` node is retired without a release, so it may still serve a client while it is cut off from the ledger. The new route did not list it. A read now remembers the nodes that a newer map has dropped, unless they
+answered "absent", and asks each once in the second half of its timeout. Only content counts from them. `ReadTest.asksAHolderThatANewerMapHasDropped` has the case as it was recorded. The checker is unchanged.
 
-## Seed 13203688: a read that times out (open)
+## Seeds 13203688 and 16002131: replicas that answer only pings
 
-`READABLE` at 5d86830d. A read timed out after 5 s, although D held the blob. D was cut off from the ledger, 12 epochs behind the client. No answer was wrong, and the cause is not established.
+`READABLE` at 5d86830d. The first guess was that the holder, D, refused the read because it was 12 epochs behind. It was never asked. The client counted as congested and had no credit for duplicates, so it waited 3 s for C and then asked B.
+Both dropped its reads and answered its pings, and the final attempt required the asked nodes to be silent. A stalled disk looks the same. The attempt is now also made if a request of this read has timed out or been idle for 1 s.
+The guards against overload stay: no attempt while answers are slow or a request is in transfer, and none to a node whose window is full. With two such replicas and a round trip of 300 ms, 140 of 300 reads
+succeeded before, and all do now (`DistantReadTest.readsLeaveReplicasThatAnswerOnlyPings`). Seed 16002131 had two such replicas too, and was not traced further.
+
+## Seed 16002658: a third copy that cannot fit
+
+A false alarm of `REPAIR`. The only other node had 4,561 free bytes for a blob of 65,537, and was in no current set of the partition, so the planner rightly gave it nothing and it never tried. A third copy on such a node must now fit.
+
+## Seed 16004566: a claim that recovery dropped
+
+A bug of the store: [unread-repair-supersedes-claim-record](bugs/unread-repair-supersedes-claim-record.md).

@@ -23,6 +23,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     /** Longer than a pause of the client or a burst of load, in which asking the seeds would triple the requests. */
     private static final long SEED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    /** In this last fraction of its timeout, a read that has met only silent nodes asks all others. */
+    /** In this last fraction of its timeout, a read that has got no answer asks all others. */
     private static final int FINAL_ATTEMPT_TIMEOUT_DIVISOR = 5;
 
     private record PendingRead(Peer peer, SentRequest request) {}
@@ -64,6 +65,9 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     /** The unanswered requests, oldest first. */
     private final List<PendingRead> pendingReads = new ArrayList<>(1);
+
+    /** The nodes that an earlier map of this read listed, and that may hold the blob although the newest does not. */
+    private List<Peer> droppedHolders = List.of();
 
     private boolean isFound;
 
@@ -272,6 +276,12 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             return null;
         }
         leaveQueues();
+        if (answers != null) {
+            droppedHolders = Stream.concat(droppedHolders.stream(), answers.streamPossibleHolders())
+                    .filter(peer -> !route.contains(peer))
+                    .distinct()
+                    .toList();
+        }
         answers = new ReplicaAnswers(route);
         answers.includeFormerHoldersIfNeeded(preferredHolder);
         return answers;
@@ -348,6 +358,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     @Override
     void handleTick() {
         releaseIdleLinkSlot();
+        askDroppedHolders();
         if (tryFinalAttempt()) {
             return;
         }
@@ -387,11 +398,21 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     @Override
     void handleTickWithoutRetry() {
+        askDroppedHolders();
         tryFinalAttempt();
     }
 
+    /** A {@code FAILED} node is retired with its data. Each is asked once, and only by a late read. */
+    private void askDroppedHolders() {
+        if (!droppedHolders.isEmpty() && isLate()) {
+            List<Peer> holders = droppedHolders;
+            droppedHolders = List.of();
+            holders.forEach(this::askForContent);
+        }
+    }
+
     /**
-     * Asks the nodes that the budgets have kept the read from asking, if its deadline is near. Requests that wait for a working node or
+     * Asks the nodes that the budgets have kept the read from asking, if its deadline is near. Requests that wait
      * for the link prevent that, and so does a latency at which the answers would be late. So it adds little to an overload. Returns whether it has sent a request.
      */
     private boolean tryFinalAttempt() {
@@ -402,7 +423,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
                 || getDeadlineNanos() - nowNanos > attemptNanos
                 || context.duplicateReads.isSlowerThan(attemptNanos / 2)
                 || current.countAnswers(Answer.ABSENT) > 0
-                || !current.hasAskedOnlySilentNodes(SentRequest.MAX_IDLE_NANOS)
+                || !(hasUnansweredRequest(nowNanos) || current.hasAskedOnlySilentNodes(SentRequest.MAX_IDLE_NANOS))
                 || pendingReads.stream().anyMatch(read -> read.request.isInTransfer(nowNanos))) {
             return false;
         }
@@ -415,6 +436,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             }
         }
         return hasSentRequest;
+    }
+
+    /** Whether a node has left a request of this read unanswered. It may still answer pings, as one with a stalled disk does. */
+    private boolean hasUnansweredRequest(long nowNanos) {
+        return hasTimedOut
+                || pendingReads.stream()
+                        .anyMatch(read -> read.request.getIdleNanos(nowNanos) >= SentRequest.MAX_IDLE_NANOS);
     }
 
     @Override
@@ -524,12 +552,17 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
             if (seed.getWindow(trafficClass).isFull() || !context.router.mayAskSeed(seed)) {
                 continue;
             }
-            sendQuery(seed, context.router.getEpoch(), response -> {
-                if (!isFinished() && (response instanceof Content || response instanceof Response.InProgress)) {
-                    acceptContent(seed, response);
-                }
-            });
+            askForContent(seed);
         }
+    }
+
+    /** Asks a node outside the route, whose other answers are ignored. */
+    private void askForContent(Peer peer) {
+        sendQuery(peer, context.router.getEpoch(), response -> {
+            if (!isFinished() && (response instanceof Content || response instanceof Response.InProgress)) {
+                acceptContent(peer, response);
+            }
+        });
     }
 
     private void sendQuery(Peer peer, long epoch, Consumer<Response> handler) {

@@ -9,6 +9,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,6 +155,13 @@ final class ReplicaAnswers {
             }
         }
         return null;
+    }
+
+    /** Returns the nodes that have not answered "absent". */
+    Stream<Peer> streamPossibleHolders() {
+        return IntStream.range(0, answers.length)
+                .filter(index -> answers[index] != Answer.ABSENT)
+                .mapToObj(route::getPeer);
     }
 
     /** Makes the nodes that failed eligible to be asked again. */

@@ -28,12 +28,14 @@ class DistantReadTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"300", "60"})
-    void readsLeaveAReplicaThatAnswersOnlyPings(int roundTripMillis) {
+    @CsvSource({"300, 1", "300, 2", "60, 1", "60, 2"})
+    void readsLeaveReplicasThatAnswerOnlyPings(int roundTripMillis, int stalledNodeCount) {
         Duration roundTrip = Duration.ofMillis(roundTripMillis);
         warmUpClient(roundTrip);
-        cluster.delayResponses(
-                1, request -> request instanceof BlobRequest.ReadInline ? Duration.ofMinutes(1) : roundTrip);
+        for (int nodeId = 1; nodeId <= stalledNodeCount; nodeId++) {
+            cluster.delayResponses(
+                    nodeId, request -> request instanceof BlobRequest.ReadInline ? Duration.ofMinutes(1) : roundTrip);
+        }
 
         assertBurstSucceeds();
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.BlobRequest.ReadInline;
 import io.epochstore.core.message.ErrorCode;
@@ -166,6 +167,29 @@ class ReadTest {
                 cluster.publishEpoch(assignment, node -> node);
             }
         }
+
+        assertFound(results.getFirst(), content);
+    }
+
+    /** A {@code FAILED} node is retired without a release, and may be cut off from the ledger only. */
+    @Test
+    void asksAHolderThatANewerMapHasDropped() {
+        Assignment first = ScriptedReplica.createFirstAssignment();
+        cluster.publishEpoch(
+                new Assignment(first.current(), List.of(), first.syncedEpochs(), List.of(), 1, List.of(), List.of(4)),
+                node -> node);
+        ProtocolClient client = cluster.createClient("reader", new ClientConfig(cluster.endpoints.subList(0, 1)));
+        client.adoptMap(cluster.getMap());
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            cluster.delayResponses(nodeId, request -> Duration.ofSeconds(request instanceof ReadInline ? 10 : 0));
+        }
+        List<GetResult> results = new ArrayList<>();
+
+        client.get(cluster.storeBlob(content, 4), results::add);
+        cluster.scheduler.runFor(Duration.ofMillis(1));
+        cluster.publishEpoch(first, node -> node.id() == 4 ? node.withState(NodeState.RETIRED, 0) : node);
+        client.adoptMap(cluster.getMap());
+        cluster.scheduler.runFor(Duration.ofSeconds(6));
 
         assertFound(results.getFirst(), content);
     }

@@ -122,6 +122,10 @@ public final class Route {
         return peers[index];
     }
 
+    public boolean contains(Peer peer) {
+        return Arrays.stream(peers).anyMatch(own -> own.getNodeId() == peer.getNodeId());
+    }
+
     /** Returns a number that is lower for a node that is more likely to hold a blob. */
     public int getRank(int index) {
         return ranks[index];

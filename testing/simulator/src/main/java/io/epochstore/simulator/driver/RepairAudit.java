@@ -192,16 +192,19 @@ public final class RepairAudit {
 
     /**
      * A store that refuses a blob of up to one chunk reports no free bytes afterwards, so one free byte shows that it has not tried.
-     * After the refusal of a larger blob it may still report free bytes, so that blob must fit.
+     * After the refusal of a larger blob it may still report free bytes, so that blob must fit. So must a third copy on a node
+     * outside the current set, which is given no partition that exceeds its space and so never tries.
      */
     private boolean hasSpace(NodeInfo node, Digest digest, int holderCount) {
         long freeBytes = getFreeBytes(node);
         int blobBytes = cluster.environment.getContent(digest).length;
-        if (freeBytes == 0 || blobBytes <= Limits.CHUNK_BYTES) {
-            return freeBytes > 0;
-        }
         ClusterMap map = cluster.getMap();
         Assignment assignment = map.getAssignment(map.getPartition(digest));
+        boolean mustTry =
+                holderCount < ReplicaSet.WRITE_QUORUM || assignment.current().contains(node.id());
+        if (freeBytes == 0 || (mustTry && blobBytes <= Limits.CHUNK_BYTES)) {
+            return freeBytes > 0;
+        }
         boolean canUseReserve = holderCount < ReplicaSet.WRITE_QUORUM
                 && assignment.current().contains(node.id())
                 && assignment.hasEverSynced(node.id());
