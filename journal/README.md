@@ -35,6 +35,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [consensus-library](consensus-library.md) | Ratis, over the cluster's own RPC, with the corrections that it needed | SOFAJRaft; Ratis's transports, default appender and linearizable read |
 | [ledger-admission](ledger-admission.md) | A restarted member neither votes nor acknowledges until it has a bound on what it forgot | Trusting the disk; a new ID at each start; refusing only votes |
 | [ledger-high-water-marks](ledger-high-water-marks.md) | Storage nodes keep marks of a bare majority's decisions | **Read and write quorums that share one node**; asking half of the nodes; admission only by a supermajority; the applied map's nodes alone |
+| [ledger-read-groups](ledger-read-groups.md) | The running nodes outside one rack or host are a read quorum, and every mark is stored outside it | **Changing only the reader; one node less for each empty one; trusting a member's lock file**; a writer that needs two registered processes |
 | [ledger-divergence](ledger-divergence.md) | Paced checksums of the whole state, and the minority exits | A running checksum of transitions; the exit of every follower that differs |
 | [ledger-recovery](ledger-recovery.md) | A recovery resumes the newest map that any node holds | **The backup's placement (false "not found")**; a rebuild from scans; recovering members separately |
 | [disk-and-ledger-faults](disk-and-ledger-faults.md) | Recovery adds each partition's holders as previous sets; faults on loop devices | **Counting a member that has not caught up**; a durable map before each acknowledgment; fault switches in the product |

@@ -1,4 +1,4 @@
-# With one of three machines down, the reboot of another stops all writes (open)
+# With one of three machines down, the reboot of another stops all writes (a limit)
 
 This is what the fix of [member-restart-stops-three-machines](member-restart-stops-three-machines.md) left. It was found by a model's reading of that fix.
 
@@ -14,4 +14,8 @@ may have continued while machine 1 was cut off, and machine 1 cannot tell a rebo
 have to be on both `UP` nodes, and then the return of machine 3 would no longer end the outage. Only one of the two orders can be safe. `FAILED` switches to the
 other order after `repair_delay`, when machine 3 is unlikely to return. A timeout in place of that would make the history's safety depend on clocks. This is an argument; nothing was built.
 
-**Test.** It is expected to fail: `bin/reproduce machine-reboot-stops-three-machines`.
+A node's lock file does not help the reader either. It shows that the earlier process has exited, which [a writer needs](../ledger-read-groups.md), but not that the disk is intact, and a reboot voids it.
+
+**What was done.** `status` names the absent members and nodes, and the recovery if they are lost. The deployment guide gives the sizes that avoid the outage: 5 members are a supermajority without one, and 3 of 4 nodes are a read quorum after any restart.
+
+**Test.** `bin/reproduce machine-reboot-stops-three-machines` asserts that advice, follows it, and as its control shows that 4 nodes have no outage.

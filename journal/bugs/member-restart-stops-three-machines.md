@@ -11,7 +11,7 @@
   stops a bare majority whenever that node returns after another has failed.
 - **What no fix can remove.** If node 2 restarts as well, as in a reboot of its machine, the survivors see exactly what they would see after a
   restore of that machine, with decisions that only machine 3 still has. They wait for it, unless node 3 was `FAILED` before. They also wait
-  if the member stopped before node 3 became `DOWN`.
+  if the member stopped before node 3 became `DOWN`, which [version 4 has ended](../ledger-read-groups.md).
 - **Cost.** Needs cluster version 3. If a member and a node are away, another node was `DOWN` and has returned, and the third has just
   restarted, the ledger now waits for the absent member or node.
 - **The split of 4 nodes into 2 and 2** still decides nothing with a bare majority. A write quorum of 2 would need a read quorum of all 4 after

@@ -1,4 +1,4 @@
-# A node that keeps answering with a slightly too high epoch halts the ledger (open)
+# A node that keeps answering with a slightly too high epoch halts the ledger (a limit)
 
 This is what the fix of [false-epoch-halts-ledger](false-epoch-halts-ledger.md) left. It was found by a model's reading of that fix.
 
@@ -13,4 +13,8 @@ since the heartbeat had an unknown node ID.
 has already reported a lower epoch to it while all others refute the claim. That would pass the script, but hold only until the members restart, so it was not built.
 The choice is between a halt that a revocation ends and epochs that are used twice.
 
-**Test.** It is expected to fail: `bin/reproduce repeated-false-epoch-halts-ledger`.
+**What was done.** If one node alone confirms the epoch, its mark is within the log and a majority refutes it, `status` names it. The advice is conditional, since only the operator knows whether a member's directory
+was restored: stop the node, and restart the members, which forget the claim. No cluster size avoids the halt.
+The first run showed `health OK` from a follower, since only the leader knew the obstacle. A stale status now has `LEDGER_NOT_READY` with the cause for which the leader refused its barrier.
+
+**Test.** `bin/reproduce repeated-false-epoch-halts-ledger` asserts that advice and follows it.

@@ -131,6 +131,12 @@ def run_cli(cluster: FaultCluster, *arguments: object) -> subprocess.CompletedPr
     )
 
 
+def read_status(cluster: FaultCluster) -> str:
+    """Returns the output of `epochstore status` as one line."""
+    result = run_cli(cluster, "status")
+    return " ".join((result.stdout + result.stderr).split())
+
+
 def run_java(cluster: FaultCluster, source_name: str, *arguments: object, heap: str = "384m") -> str:
     root_directory = cluster.launcher.parents[1]
     lib_directory = max([*root_directory.glob("lib"), *root_directory.glob(".build/lib-*")], key=os.path.getmtime)

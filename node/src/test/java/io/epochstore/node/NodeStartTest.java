@@ -121,7 +121,25 @@ class NodeStartTest extends NodeTestBase {
         rebootNode(0);
 
         assertThat(call(0, new Request.RaiseMark(HighWaterMark.NONE)))
+                .usingRecursiveComparison()
+                .ignoringFields("startId")
                 .isEqualTo(new Response.Mark(stores.getFirst().getStoreId(), new HighWaterMark(5, 3, 70), firstEpoch));
+    }
+
+    @Test
+    void markNamesTheIncarnationThatHasExitedAndThePendingRegistration() throws IOException {
+        scheduler.runFor(Duration.ofSeconds(2));
+        long incarnation = ledger.getMap().getNode(0).incarnation();
+        ScriptedLedger.MEMBERS.forEach(network::isolate);
+        restartNode(0);
+
+        var answer = (Response.Mark) call(0, new Request.RaiseMark(HighWaterMark.NONE));
+        ScriptedLedger.MEMBERS.forEach(network::reconnect);
+        waitUntil(() -> nodes.getFirst().getReportedEpoch() > firstEpoch);
+
+        assertThat(answer.incarnation()).isZero();
+        assertThat(answer.exclusiveIncarnation()).isEqualTo(incarnation);
+        assertThat(answer.startId()).isEqualTo(ledger.registrations.getLast().startId());
     }
 
     @Test

@@ -74,13 +74,23 @@ public sealed interface Response {
      * The durable high-water mark of the store {@code storeId}, and the highest epoch that the node knows of.
      *
      * @param incarnation of the answering process; 0 until it has registered
+     * @param startId of the process's latest request to register
+     * @param exclusiveIncarnation an incarnation of which no other process can be running (P1), or 0
      */
     @Tag(7)
     record Mark(
             UUID storeId,
             HighWaterMark mark,
             long epoch,
-            @Since(3) long incarnation) implements Response {
+            @Since(3) long incarnation,
+            @Since(4) @Nullable UUID startId,
+            @Since(4) long exclusiveIncarnation)
+            implements Response {
+        /** Creates the answer of a process that proves nothing about its predecessors. */
+        public Mark(UUID storeId, HighWaterMark mark, long epoch, long incarnation) {
+            this(storeId, mark, epoch, incarnation, null, 0);
+        }
+
         /** Creates the answer of a process that has not registered. */
         public Mark(UUID storeId, HighWaterMark mark, long epoch) {
             this(storeId, mark, epoch, 0);

@@ -48,8 +48,8 @@ final class ClusterQuery {
     Answer describeCluster(Freshness freshness) throws IOException, InterruptedException {
         boolean isStale = freshness.stale() || !context.awaitReports();
         List<MemberStatus> members = context.member().collectStatuses();
-        List<HealthCheck> memberChecks =
-                LedgerReport.collectChecks(context, members, CredentialReport.collectReport(context, members));
+        List<HealthCheck> memberChecks = LedgerReport.collectChecks(
+                context, members, CredentialReport.collectReport(context, members), freshness.stale());
         View view = createOwnView();
         if (!freshness.stale() && (view.unheardNodeCount > 0 || view.lacksBlobCount())) {
             View otherView = collectOtherViews(members).min(MOST_COMPLETE_FIRST).orElse(view);

@@ -72,7 +72,8 @@ final class LedgerMetrics {
         CredentialReport credentials = CredentialReport.collectReport(context, members);
         ClusterStatus cluster = context.askCoordinator(LedgerAdmin::describeCluster);
         Sample sample = new Sample(
-                cluster.withAddedChecks(LedgerReport.collectChecks(context, members, credentials)),
+                cluster.withAddedChecks(
+                        LedgerReport.collectChecks(context, members, credentials, /* isStale= */ false)),
                 context.askCoordinator(LedgerAdmin::listNodes),
                 context.askCoordinator(LedgerAdmin::listNamespaces),
                 context.askCoordinator(LedgerAdmin::describeDiagnostics),

@@ -66,11 +66,14 @@ final class LedgerReport {
 
     /** Returns the failing checks that the coordinator does not know: those of the members and of the credentials. */
     static List<HealthCheck> collectChecks(
-            AdminContext context, List<MemberStatus> statuses, CredentialReport credentials) {
+            AdminContext context, List<MemberStatus> statuses, CredentialReport credentials, boolean isStale) {
         List<HealthCheck> checks =
                 new ArrayList<>(listHealthChecks(createStatus(context, statuses).members()));
         checks.addAll(credentials.listHealthChecks());
         String obstacle = context.member().findObstacle();
+        if (obstacle == null && isStale) {
+            obstacle = context.member().findReadObstacle();
+        }
         if (obstacle != null) {
             String advice = "Start and reconnect all ledger members and storage nodes.";
             checks.add(new HealthCheck("LEDGER_NOT_READY", HealthCheck.Severity.CRITICAL, obstacle, advice, List.of()));

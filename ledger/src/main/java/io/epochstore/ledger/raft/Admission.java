@@ -142,7 +142,9 @@ final class Admission {
             supersession.checkAnswerCount(marks, bestLog.witnesses().size());
             return new AdmissionRule(statuses, bestLog, marks).computeBound();
         } catch (OutdatedLogException e) {
-            throw LogLossCheck.addAdvice(e, LogLossCheck.isDecisionLost(client, evidence.log()));
+            OutdatedLogException failure =
+                    LogLossCheck.addAdvice(e, LogLossCheck.isDecisionLost(client, evidence.log()));
+            throw evidence.findFaultyNodeAdvice().map(failure::withAdvice).orElse(failure);
         }
     }
 

@@ -7,6 +7,7 @@ import io.epochstore.ledger.raft.rpc.LogSummary;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,6 +34,9 @@ final class EpochClaimCheck {
     /** The epoch at which this leader's log ends although {@link #confirmedEpoch} is lost, or -1. */
     private volatile long incompleteLogEpoch = -1;
 
+    /** The remedy if only one node has confirmed {@link #confirmedEpoch}. */
+    private volatile Optional<String> faultyNodeAdvice = Optional.empty();
+
     EpochClaimCheck(RatisReplica replica, MemberClient client, WitnessClient witnesses) {
         this.client = client;
         this.replica = replica;
@@ -48,7 +52,8 @@ final class EpochClaimCheck {
             try {
                 checkLog(log);
             } catch (OutdatedLogException e) {
-                throw LogLossCheck.addAdvice(e, log.epoch() == incompleteLogEpoch);
+                OutdatedLogException failure = LogLossCheck.addAdvice(e, log.epoch() == incompleteLogEpoch);
+                throw faultyNodeAdvice.map(failure::withAdvice).orElse(failure);
             }
         }
     }
@@ -64,8 +69,13 @@ final class EpochClaimCheck {
     synchronized void evaluateClaims(EpochEvidence evidence) {
         long logEpoch = evidence.log().epoch();
         if (!reports.hasEpochAbove(logEpoch)) {
-            confirmedEpoch = 0;
+            clearConfirmation();
             return;
+        }
+        if (confirmedEpoch <= logEpoch || faultyNodeAdvice.isPresent()) {
+            // The advice outlasts that node's silence, but not another node's confirmation.
+            boolean isSilent = confirmedEpoch > logEpoch && evidence.findHighestEpoch() <= logEpoch;
+            faultyNodeAdvice = isSilent ? faultyNodeAdvice : evidence.findFaultyNodeAdvice();
         }
         confirmedEpoch = Math.max(confirmedEpoch, evidence.findHighestEpoch());
         if (confirmedEpoch > logEpoch) {
@@ -108,8 +118,13 @@ final class EpochClaimCheck {
         boolean hasClaim = reports.hasEpochAbove(replica.getApplied().state().getEpoch())
                 && reports.hasEpochAbove(replica.getTail().summarizeLog().epoch());
         if (!hasClaim) {
-            confirmedEpoch = 0;
+            clearConfirmation();
         }
         return hasClaim;
+    }
+
+    private void clearConfirmation() {
+        confirmedEpoch = 0;
+        faultyNodeAdvice = Optional.empty();
     }
 }

@@ -40,6 +40,7 @@ final class FreshReads {
     private final SupersessionCheck supersession;
     private final BarrierBatcher<EntryId> leaderBarriers = new BarrierBatcher<>(this::commitLeaderBarrier);
     private volatile @Nullable RemoteBarrier remoteBarrier;
+    private volatile @Nullable String lastRefusal;
 
     FreshReads(
             RatisReplica replica,
@@ -60,11 +61,15 @@ final class FreshReads {
         for (long remaining = timeout.toNanos(); remaining > 0; remaining = deadlineNanos - System.nanoTime()) {
             try {
                 EntryId barrier = leaderBarriers.commitBarrier().get(remaining, TimeUnit.NANOSECONDS);
+                lastRefusal = null;
                 if (log.awaitDelivery(barrier.index(), deadlineNanos) && log.isCaughtUp()) {
                     return true;
                 }
-            } catch (ExecutionException | TimeoutException e) {
+            } catch (ExecutionException e) {
+                lastRefusal = e.getCause() == null ? null : e.getCause().getMessage();
                 LOG.debug("no barrier was committed", e);
+            } catch (TimeoutException e) {
+                LOG.debug("no barrier was committed in time", e);
             }
             Thread.sleep(RETRY_INTERVAL);
         }
@@ -83,6 +88,12 @@ final class FreshReads {
             LOG.debug("the storage nodes have not confirmed this ledger", e);
             return false;
         }
+    }
+
+    /** Returns why a barrier last failed, or null if one has been committed since. */
+    @Nullable
+    String findLastRefusal() {
+        return lastRefusal;
     }
 
     /** On the leader, commits the barrier that another member has requested. Blocks. */

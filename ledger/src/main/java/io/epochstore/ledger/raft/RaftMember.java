@@ -230,6 +230,11 @@ public final class RaftMember implements Closeable {
         return replica.findLeader() == null ? "the member knows no leader" : null;
     }
 
+    /** After a read that was not fresh, returns the cause if it is known. On a follower, that is the leader's obstacle. */
+    public @Nullable String findReadObstacle() {
+        return freshReads.findLastRefusal();
+    }
+
     /**
      * Returns the addresses of the storage nodes that are not retired. Until the member has caught up they come from its
      * own log, committed or not, and so are only hints.

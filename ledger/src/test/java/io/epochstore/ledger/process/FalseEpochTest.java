@@ -65,6 +65,23 @@ class FalseEpochTest {
     }
 
     @Test
+    void statusOfEveryMemberNamesTheOnlyNodeThatConfirmsAnEpoch() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            StubNode node = ledger.startNodes(3).getFirst();
+
+            node.setAnsweredEpochOffset(5);
+            node.setReportedEpochOffset(5);
+
+            for (int member : List.of(1, 2, 3)) {
+                TestLedger.waitUntil(() -> assertThat(ledger.sendRequest(member, "GET", "/v1/cluster", "")
+                                .requireStatus(200)
+                                .toString())
+                        .contains("LEDGER_NOT_READY", "node-1 is faulty: stop it"));
+            }
+        }
+    }
+
+    @Test
     void staysStoppedByAnyEpochThatTwoNodesConfirm() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             List<StubNode> nodes = ledger.startNodes(5).subList(0, 2);

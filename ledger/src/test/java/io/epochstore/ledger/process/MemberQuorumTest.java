@@ -177,6 +177,19 @@ class MemberQuorumTest {
     }
 
     @Test
+    void readmitsAMemberBeforeTheThirdNodeIsDown() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            List<StubNode> nodes = ledger.startNodes(3);
+            nodes.get(2).setReachable(false);
+            ledger.stopMembers(2, 3);
+
+            ledger.startMembers(2);
+
+            ledger.setScrubRate(2, 1);
+        }
+    }
+
+    @Test
     void stopsDecidingOnceANodeReportsAnEpochBeyondTheLog() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             StubNode node = ledger.startNode("node-1");

@@ -101,7 +101,9 @@ public final class ControlHandler {
                         store.getStoreId(),
                         store.getHighWaterMark(),
                         registrar.getHighestEpoch(),
-                        view.isRegistered() ? view.getSelf().incarnation() : 0));
+                        view.isRegistered() ? view.getSelf().incarnation() : 0,
+                        registrar.findLastStartId(),
+                        store.getExclusiveIncarnation()));
             } else {
                 responder.accept(context.view()
                         .createFailure(ErrorCode.UNAVAILABLE, "the node cannot store the mark: result=" + result));

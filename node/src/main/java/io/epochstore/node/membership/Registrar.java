@@ -47,6 +47,7 @@ public final class Registrar {
     /** The start ID that awaits a reply, or null. */
     private @Nullable UUID startId;
 
+    private @Nullable UUID lastStartId;
     private String lastProblem = "";
     private long lastIncarnation;
     private boolean isAwaitingLeaseExpiry;
@@ -88,6 +89,12 @@ public final class Registrar {
         return isAwaitingLeaseExpiry;
     }
 
+    /** Returns the start ID of the latest registration, whether or not it has been answered. */
+    @Nullable
+    UUID findLastStartId() {
+        return lastStartId;
+    }
+
     /** Returns the highest epoch that this process or its data directory knows of. */
     long getHighestEpoch() {
         return Math.max(
@@ -98,6 +105,7 @@ public final class Registrar {
     private void beginRegistration() {
         RandomGenerator random = context.loop().getRandom();
         startId = new UUID(random.nextLong(), random.nextLong());
+        lastStartId = startId;
         sendRound(startId);
     }
 

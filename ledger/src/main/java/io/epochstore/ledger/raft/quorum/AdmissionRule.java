@@ -1,7 +1,5 @@
 package io.epochstore.ledger.raft.quorum;
 
-import static java.util.stream.Collectors.toCollection;
-
 import io.epochstore.core.message.Response;
 import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.LogSummary;
@@ -10,10 +8,7 @@ import io.epochstore.ledger.raft.rpc.Voter;
 import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.raft.rpc.WitnessSet;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.UUID;
 
 /**
  * The rule by which a member is admitted without a leader. Every decision that counts is on a supermajority of the
@@ -27,6 +22,8 @@ import java.util.UUID;
 public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, List<Response.Mark> marks) {
     /** Earlier versions decided by a bare majority, and left no marks. */
     private static final int FIRST_VERSION_WITH_MARKS = 2;
+
+    private static final int MAX_LISTED_NODE_COUNT = 12;
 
     /** Throws if a node's epoch is beyond a log that ends at {@code logEpoch}. */
     public static void checkNodeEpoch(long nodeEpoch, long logEpoch) throws OutdatedLogException {
@@ -77,7 +74,7 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
                             "only a bare majority of the members answers, and no storage node keeps marks for a new or newly upgraded ledger yet; start another member");
                 }
                 if (!set.isReadQuorum(marks) && !(hasReplacedMachine(set) && set.isReadQuorumWithEmptyNode(marks))) {
-                    throw createMissingMarksException(set, set.getReadQuorum(), "start another member, or the nodes");
+                    throw createMissingMarksException(set, set.getReadQuorum(), describeRemedy(set));
                 }
             }
         } else if (voterSet.listAllVoters().size() > 1 && statuses.stream().noneMatch(MemberStatus::isCaughtUp)) {
@@ -99,19 +96,23 @@ public record AdmissionRule(List<MemberStatus> statuses, LogSummary bestLog, Lis
         boolean hasEmptyMember = listVoters(statuses).stream()
                 .anyMatch(member -> !voters.contains(member)
                         && voters.stream().anyMatch(voter -> voter.address().equals(member.address())));
-        return hasEmptyMember && hasEmptyNode(set);
+        return hasEmptyMember && bestLog.hasEmptyNode(set, marks);
     }
 
-    /** An answer names no address. So an unknown store ID may be that of any witness whose own is missing, also outside {@code set}. */
-    private boolean hasEmptyNode(WitnessSet set) {
-        Set<UUID> unknownStoreIds = marks.stream().map(Response.Mark::storeId).collect(toCollection(HashSet::new));
-        int missingOutsiderCount = 0;
-        for (LogSummary.Witness witness : bestLog.witnesses()) {
-            if (!unknownStoreIds.remove(witness.storeId()) && !set.storeIds().contains(witness.storeId())) {
-                missingOutsiderCount++;
-            }
-        }
-        return unknownStoreIds.size() > missingOutsiderCount;
+    private String describeRemedy(WitnessSet set) {
+        List<Voter> present = listVoters(statuses);
+        List<String> memberNames = bestLog.voterSet().listAllVoters().stream()
+                .filter(voter -> !present.contains(voter))
+                .map(Voter::name)
+                .toList();
+        List<String> nodeNames =
+                bestLog.listWitnessNames(storeId -> set.storeIds().contains(storeId)
+                        && marks.stream().noneMatch(answer -> answer.storeId().equals(storeId)));
+        return "start another member, or the nodes, with their disks: absentMembers=%s, absentNodes=%s%s; if those are lost, run `epochstore ledger recover`"
+                .formatted(
+                        memberNames,
+                        nodeNames.stream().limit(MAX_LISTED_NODE_COUNT).toList(),
+                        nodeNames.size() > MAX_LISTED_NODE_COUNT ? " and more" : "");
     }
 
     private IOException createMissingMarksException(WitnessSet set, int requiredCount, String advice) {

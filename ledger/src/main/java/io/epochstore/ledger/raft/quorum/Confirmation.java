@@ -52,7 +52,7 @@ public final class Confirmation {
         WitnessSet set = findUnmarkedSet().orElse(null);
         if (set != null && set.countResponders(answers) >= set.getWriteQuorum()) {
             throw new IOException(
-                    "of the storage nodes that answer a bare majority of the members, one is DOWN and the other has restarted; start the other members or the third node");
+                    "the storage nodes that answer a bare majority of the members are all in one rack or host, except at most one that has restarted; start the other members or nodes");
         }
         if (set != null) {
             throw new IOException(
@@ -73,7 +73,7 @@ public final class Confirmation {
 
     private Optional<WitnessSet> findUnmarkedSet() {
         return log.witnessSets().stream()
-                .filter(set -> !set.isWriteQuorum(answers))
+                .filter(set -> !set.isWriteQuorum(answers, log.hasEmptyNode(set, answers)))
                 .findFirst();
     }
 }

@@ -5,6 +5,7 @@ import io.epochstore.ledger.raft.rpc.EntryId;
 import io.epochstore.ledger.raft.rpc.LogSummary;
 import io.epochstore.ledger.raft.rpc.WitnessSet;
 import java.util.List;
+import java.util.Optional;
 
 /** What the storage nodes' own {@code answers} say about epochs beyond {@code log}, if one of them may be false. */
 public record EpochEvidence(LogSummary log, List<Response.Mark> answers) {
@@ -26,6 +27,22 @@ public record EpochEvidence(LogSummary log, List<Response.Mark> answers) {
         return aheadCount == 1 && hasRefutingMajority()
                 ? answers.stream().filter(answer -> !isImplausible(answer, log)).toList()
                 : answers;
+    }
+
+    /** Returns the remedy for a node that alone is beyond the log, by its epoch but not its mark, while a majority refutes it. */
+    public Optional<String> findFaultyNodeAdvice() {
+        List<Response.Mark> aheadAnswers =
+                answers.stream().filter(answer -> answer.epoch() > log.epoch()).toList();
+        if (aheadAnswers.size() != 1
+                || !hasRefutingMajority()
+                || EntryId.fromMark(aheadAnswers.getFirst().mark()).compareTo(log.lastEntry()) > 0) {
+            return Optional.empty();
+        }
+        return log.listWitnessNames(aheadAnswers.getFirst().storeId()::equals).stream()
+                .findFirst()
+                .map(
+                        "only %1$s confirms that epoch, so unless a member's directory was restored or emptied, %1$s is faulty: stop it, and then restart every member"
+                                ::formatted);
     }
 
     /** Returns the highest credible epoch, or 0. */

@@ -10,6 +10,9 @@ final class StallDetector {
     /** Reads of absent blobs wait for an entry that a majority has stored. Their 5 s must also cover the election. */
     private static final long MAX_LAGGING_POLLS = Duration.ofMillis(1500).dividedBy(POLL_INTERVAL);
 
+    /** The lagging polls need not be consecutive: a read may wait for several fsyncs, each of which is below the limit. */
+    private static final long LAGGING_WINDOW_POLLS = Duration.ofMillis(2500).dividedBy(POLL_INTERVAL);
+
     /** What a member has achieved since the previous poll. */
     enum Progress {
         /** It does not lead, has nothing to do, or has advanced. */
@@ -21,12 +24,16 @@ final class StallDetector {
     }
 
     private int stalledPollCount;
-    private int laggingPollCount;
+
+    /** One bit for each poll of the window, set if it was {@link Progress#LAGGING}. */
+    private long laggingPollBits;
 
     /** Returns whether the leader must step down. */
     boolean recordPoll(Progress progress) {
         stalledPollCount = progress == Progress.NORMAL ? 0 : stalledPollCount + 1;
-        laggingPollCount = progress == Progress.LAGGING ? laggingPollCount + 1 : 0;
-        return stalledPollCount >= MAX_STALLED_POLLS || laggingPollCount >= MAX_LAGGING_POLLS;
+        boolean isLagging = progress == Progress.LAGGING;
+        laggingPollBits = (laggingPollBits << 1 | (isLagging ? 1 : 0)) & ((1L << LAGGING_WINDOW_POLLS) - 1);
+        return stalledPollCount >= MAX_STALLED_POLLS
+                || (isLagging && Long.bitCount(laggingPollBits) >= MAX_LAGGING_POLLS);
     }
 }

@@ -27,9 +27,27 @@ class StallDetectorTest {
     }
 
     @Test
-    void keepsLeadingWhileItsSlowDiskAdvances() {
+    void stepsDownIfItsDiskAdvancesOnlyEveryFifthPoll() {
+        for (int index = 1; index <= 6; index++) {
+            assertThat(detector.recordPoll(index == 5 ? Progress.NORMAL : Progress.LAGGING))
+                    .isFalse();
+        }
+
+        assertThat(detector.recordPoll(Progress.LAGGING)).isTrue();
+    }
+
+    @Test
+    void keepsLeadingWhileAllSlowDisksAdvance() {
         for (int index = 0; index < 100; index++) {
-            assertThat(detector.recordPoll(index % 6 == 0 ? Progress.NORMAL : Progress.LAGGING))
+            assertThat(detector.recordPoll(index % 6 == 0 ? Progress.NORMAL : Progress.STALLED))
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void keepsLeadingWhileItsDiskAdvancesEverySecondPoll() {
+        for (int index = 0; index < 100; index++) {
+            assertThat(detector.recordPoll(index % 2 == 0 ? Progress.NORMAL : Progress.LAGGING))
                     .isFalse();
         }
     }

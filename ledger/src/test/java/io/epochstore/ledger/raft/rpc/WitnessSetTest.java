@@ -23,14 +23,15 @@ class WitnessSetTest {
             STORE_IDS,
             STORE_IDS.stream()
                     .limit(2)
-                    .map(storeId -> new WitnessSet.Incarnation(storeId, INCARNATION))
-                    .toList());
+                    .map(storeId -> new WitnessSet.Incarnation(storeId, INCARNATION, null))
+                    .toList(),
+            List.of());
 
     @Test
     void everyWriteQuorumSharesTwoNodesOrOneRegisteredProcessWithEveryReadQuorum() {
         List<List<Response.Mark>> groups = listAllGroups();
         List<List<Response.Mark>> writeQuorums =
-                groups.stream().filter(SET::isWriteQuorum).toList();
+                groups.stream().filter(group -> SET.isWriteQuorum(group, false)).toList();
         List<List<Response.Mark>> readQuorums =
                 groups.stream().filter(SET::isReadQuorum).toList();
 
@@ -59,13 +60,13 @@ class WitnessSetTest {
             fixture.addNodes(spareNames);
             fixture.runOperation(OperationType.DRAIN, spareNames.getFirst());
         }
-        assertThat(WitnessSet.fromMap(fixture.getMap()).storeIds()).hasSize(4);
+        assertThat(WitnessSet.fromState(fixture.getState()).storeIds()).hasSize(4);
 
         fixture.setHealth(NodeHealth.DOWN, spareNames.getFirst());
-        assertThat(WitnessSet.fromMap(fixture.getMap()).storeIds()).hasSize(expectedCount);
+        assertThat(WitnessSet.fromState(fixture.getState()).storeIds()).hasSize(expectedCount);
 
         fixture.setHealth(NodeHealth.DOWN, "node-1");
-        assertThat(WitnessSet.fromMap(fixture.getMap()).storeIds()).hasSize(expectedCount);
+        assertThat(WitnessSet.fromState(fixture.getState()).storeIds()).hasSize(expectedCount);
     }
 
     /** Each node is silent, or answers from its registered process or from another one. */
