@@ -59,6 +59,8 @@ final class LinuxFile implements DiskFile {
     private static final int NOT_OPENED = -2;
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(Scratch::acquire);
 
+    private static final RecentMisses RECENT_MISSES = new RecentMisses();
+
     /** Aligned buffers for direct writes. Few threads write at once, so these are fewer than one for each thread. */
     static final BufferPool DIRECT_BUFFERS =
             new BufferPool(DIRECT_UNIT_BYTES, BLOCK_BYTES, TimeUnit.SECONDS.toNanos(3));
@@ -251,10 +253,19 @@ final class LinuxFile implements DiskFile {
         }
     }
 
-    /** Reads into pooled native memory, from which a socket sends without another copy. */
+    /**
+     * Reads into pooled native memory, from which a socket sends without another copy. A large read that misses the page cache fills it only
+     * the second time, since that costs several times the CPU time of a direct read.
+     */
     @Override
     public ByteBuf readToBuffer(long position, byte[] header, int length) throws IOException {
-        ByteBuf content = tryReadToBuffer(position, header, length, 0);
+        boolean isFirstMiss = length >= MIN_DIRECT_PART_BYTES
+                && !isCached(position, header.length + length)
+                && !RECENT_MISSES.recordMiss(path, position);
+        ByteBuf content = isFirstMiss ? tryReadDirectToBuffer(position, header, length) : null;
+        if (content == null) {
+            content = tryReadToBuffer(position, header, length, 0);
+        }
         // The general method completes a short read, or throws the error.
         return content != null ? content : DiskFile.super.readToBuffer(position, header, length);
     }
@@ -264,14 +275,41 @@ final class LinuxFile implements DiskFile {
         return tryReadToBuffer(position, header, length, nonBlockingReadFlags);
     }
 
+    /** Each read opens its own descriptor, since a second one for every open segment would count toward the process's limit. */
+    private @Nullable ByteBuf tryReadDirectToBuffer(long position, byte[] header, int length) {
+        int skippedBytes = (int) (position % BLOCK_BYTES);
+        int contentIndex = skippedBytes + header.length;
+        int requestBytes = (contentIndex + length + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+        int readDescriptor =
+                requestBytes <= AlignedBuffers.MAX_BUFFER_BYTES ? reopenDirect(O_RDONLY_CLOEXEC) : UNUSABLE;
+        if (readDescriptor < 0) {
+            return null;
+        }
+        try {
+            ByteBuf blocks = AlignedBuffers.SHARED.allocateBuffer(requestBytes);
+            if (LibC.PREAD.call(readDescriptor, getAddress(blocks), requestBytes, position - skippedBytes, 0)
+                    < contentIndex + length) {
+                blocks.release();
+                return null;
+            }
+            return blocks.getBytes(skippedBytes, header).slice(contentIndex, length);
+        } finally {
+            LibC.CLOSE.call(readDescriptor, 0, 0, 0, 0);
+        }
+    }
+
+    private static long getAddress(ByteBuf buffer) {
+        return MemorySegment.ofBuffer(buffer.internalNioBuffer(0, buffer.capacity()))
+                .address();
+    }
+
     private @Nullable ByteBuf tryReadToBuffer(long position, byte[] header, int length, int flags) {
         ByteBuf content = AlignedBuffers.BULK_ALLOCATOR.directBuffer(length, length);
         Scratch scratch = SCRATCH.get();
         MemorySegment headerBuffer = scratch.getBuffer(header.length);
-        long contentAddress =
-                MemorySegment.ofBuffer(content.internalNioBuffer(0, length)).address();
+
         scratch.setVector(0, headerBuffer.address(), header.length);
-        scratch.setVector(1, contentAddress, length);
+        scratch.setVector(1, getAddress(content), length);
         if (LibC.PREADV2.call(descriptor, scratch.structure.address(), 2, position, flags) != header.length + length) {
             content.release();
             return null;

@@ -2,6 +2,7 @@ package io.epochstore.store.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.core.FileRange;
@@ -264,6 +265,35 @@ final class LocalDiskTest {
 
         assertThatThrownBy(() -> LocalDisk.open(directory)).hasMessageContaining("notes.txt");
         assertThat(directory.toFile().list()).containsExactly("notes.txt");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4095, (2 << 20) - 57})
+    @EnabledOnOs(OS.LINUX)
+    void cachesALargeReadOnlyAtItsSecondMiss(int position) throws IOException {
+        byte[] content = new byte[(3 << 20) + 7];
+        new SplittableRandom(1).nextBytes(content);
+        int length = 1 << 20;
+        try (LocalDisk disk = LocalDisk.open(directory);
+                DiskFile file = disk.openOrCreateFile("data")) {
+            file.write(0, content);
+            file.sync();
+            file.evictCache();
+            assumeFalse(file.isCached(position, length), "the file system has no device");
+
+            for (boolean isRepeated : List.of(false, true)) {
+                byte[] header = new byte[64];
+                ByteBuf bytes = file.readToBuffer(position, header, length);
+
+                assertThat(header).isEqualTo(Arrays.copyOfRange(content, position, position + header.length));
+                assertThat(bytes.nioBuffer()).isEqualTo(ByteBuffer.wrap(content, position + header.length, length));
+                assertThat(bytes.release()).isTrue();
+                assertThat(file.isCached(position, length)).isEqualTo(isRepeated);
+            }
+            file.evictCache();
+            assertThatThrownBy(() -> file.readToBuffer(content.length - length + 1, new byte[0], length))
+                    .isInstanceOf(EOFException.class);
+        }
     }
 
     @Test

@@ -28,7 +28,8 @@ class BufferLeakTest {
         List<SavedBlob> blobs = new ArrayList<>(cluster.load().saveBlobs(BLOB_COUNT, 3 * Limits.CHUNK_BYTES + 1));
         blobs.addAll(cluster.load().saveBlobs(BLOB_COUNT, Limits.CHUNK_BYTES / 2));
 
-        // Writes bypass the page cache, so only the second read is sent from it by sendfile.
+        // Writes and the first read bypass the page cache, so only the third read is sent from it by sendfile.
+        cluster.load().assertReadable(blobs);
         cluster.load().assertReadable(blobs);
         cluster.load().assertReadable(blobs);
         disconnectDuringReads(blobs);
