@@ -165,6 +165,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [restart-replays-log-repeatedly](restart-replays-log-repeatedly.md)
 - [second-snapshot-stops-applying](second-snapshot-stops-applying.md)
 - [slow-admission-refuses-new-member](slow-admission-refuses-new-member.md)
+- [slow-member-change-ends-unknown](slow-member-change-ends-unknown.md)
 - [stopped-spare-blocks-bare-majority](stopped-spare-blocks-bare-majority.md)
 - [two-old-ledger-disks-lose-change](two-old-ledger-disks-lose-change.md)
 - [two-old-ledger-disks-reuse-epoch](two-old-ledger-disks-reuse-epoch.md)

@@ -8,6 +8,6 @@ afterwards.
 **Fix.** `HistoryHandover` holds back a removal until a majority of the new voters, or all that are voters and answer, have every chunk. It
 uses a call that 0.2.0 has too.
 
-**Cost.** A removal waits up to 8 s, and must be repeated if the copy takes longer.
+**Cost.** A removal waits for the copy. At first it [gave up after 8 s](slow-member-change-ends-unknown.md).
 
 **Test.** `HistoryRetentionTest`.

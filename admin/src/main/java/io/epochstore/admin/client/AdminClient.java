@@ -58,7 +58,7 @@ public final class AdminClient implements AutoCloseable {
             Supplier<String> token,
             @Nullable SSLContext sslContext,
             Duration retryTimeout) {
-        this.httpClient = new FailoverHttpClient(memberUrls, token, sslContext, retryTimeout);
+        this.httpClient = new FailoverHttpClient(memberUrls, token, sslContext);
         this.retryTimeout = retryTimeout;
     }
 
@@ -78,7 +78,12 @@ public final class AdminClient implements AutoCloseable {
 
     private <T extends Record> AdminResponse<T> sendRequest(
             AdminRoute<T> route, @Nullable Object body, String idempotencyKey) {
-        JsonNode document = httpClient.sendRequest(route.method(), route.path(), body, idempotencyKey);
+        return sendRequest(route, body, idempotencyKey, new RetryDeadline(retryTimeout, null));
+    }
+
+    private <T extends Record> AdminResponse<T> sendRequest(
+            AdminRoute<T> route, @Nullable Object body, String idempotencyKey, RetryDeadline deadline) {
+        JsonNode document = httpClient.sendRequest(route.method(), route.path(), body, idempotencyKey, deadline);
         try {
             return new AdminResponse<>(AdminJson.parseDocument(document, route.responseType()), document);
         } catch (JacksonException e) {
@@ -173,14 +178,26 @@ public final class AdminClient implements AutoCloseable {
                 .toList();
     }
 
-    /** Adds voters, each written as {@code NAME=HOST:PORT}, and removes others, in one joint change. */
+    /** Adds voters, each written as {@code NAME=HOST:PORT}, and removes others. Waits for as long as the change advances. */
     public AdminResponse<LedgerStatus> changeMembers(List<String> addedMembers, List<String> removedNames) {
-        return sendRequest(AdminRoute.CHANGE_MEMBERS, new MembersRequest(addedMembers, removedNames));
+        return changeMembers(addedMembers, removedNames, _ -> {});
+    }
+
+    /** As the other method. {@code progressListener} receives the steps of a change that outlasts its first attempt. */
+    public AdminResponse<LedgerStatus> changeMembers(
+            List<String> addedMembers, List<String> removedNames, Consumer<String> progressListener) {
+        return sendRequest(
+                AdminRoute.CHANGE_MEMBERS,
+                new MembersRequest(addedMembers, removedNames),
+                UUID.randomUUID().toString(),
+                new RetryDeadline(retryTimeout, progressListener));
     }
 
     /** Returns the ledger's state, in the format that {@code ledger recover} reads. */
     public byte[] downloadBackup() {
-        return httpClient.sendRequest("GET", "/v1/ledger/backup", null, "").binaryValue();
+        return httpClient
+                .sendRequest("GET", "/v1/ledger/backup", null, "", new RetryDeadline(retryTimeout, null))
+                .binaryValue();
     }
 
     /** Runs the safety checks of {@code request} and returns what it would do. Nothing changes. */

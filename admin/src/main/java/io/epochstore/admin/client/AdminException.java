@@ -1,11 +1,13 @@
 package io.epochstore.admin.client;
 
 import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.ChangeProgress;
 import io.epochstore.admin.api.ErrorResponse;
 import io.epochstore.admin.api.OperationBlocker;
 import io.epochstore.admin.api.OperationStatus;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
 /** An error response of the admin API, or the absence of any response. */
@@ -51,6 +53,12 @@ public final class AdminException extends RuntimeException {
         return code.equals(UNSAFE)
                 ? AdminJson.parseDocument(body, OperationStatus.class).blockers()
                 : List.of();
+    }
+
+    /** Returns the step that an earlier attempt of a change of members is taking, or null. */
+    @Nullable
+    String findProgress() {
+        return AdminJson.parseDocument(body, ChangeProgress.class).progress();
     }
 
     /** Returns the error document as it was received. */

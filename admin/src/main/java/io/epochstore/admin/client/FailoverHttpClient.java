@@ -37,35 +37,31 @@ final class FailoverHttpClient implements AutoCloseable {
 
     private static final Duration CHANGE_TIMEOUT = Duration.ofSeconds(15);
     static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+    private static final Duration PROGRESS_POLL_INTERVAL = Duration.ofSeconds(1);
 
     private final Supplier<List<URI>> memberUrls;
     private final Supplier<String> token;
-    private final Duration retryTimeout;
     private final HttpClient httpClient;
     private volatile int preferredIndex;
 
-    FailoverHttpClient(
-            Supplier<List<URI>> memberUrls,
-            Supplier<String> token,
-            @Nullable SSLContext sslContext,
-            Duration retryTimeout) {
+    FailoverHttpClient(Supplier<List<URI>> memberUrls, Supplier<String> token, @Nullable SSLContext sslContext) {
         this.memberUrls = memberUrls;
         this.token = token;
-        this.retryTimeout = retryTimeout;
         this.httpClient = TrustedCertificates.createHttpClient(sslContext);
     }
 
     /**
-     * Tries every member at least once, and continues until {@code retryTimeout}. A stale answer is returned only if no
+     * Tries every member at least once, and continues until {@code deadline}. A stale answer is returned only if no
      * member gives a fresh one.
      */
-    JsonNode sendRequest(String method, String path, @Nullable Object body, String idempotencyKey) {
-        long startNanos = System.nanoTime();
+    JsonNode sendRequest(
+            String method, String path, @Nullable Object body, String idempotencyKey, RetryDeadline deadline) {
         AdminException failure = null;
         while (true) {
             List<URI> urls = memberUrls.get();
             int firstIndex = preferredIndex;
             JsonNode staleDocument = null;
+            Duration retryInterval = RETRY_INTERVAL;
             for (int offset = 0; offset < urls.size(); offset++) {
                 int index = (firstIndex + offset) % urls.size();
                 try {
@@ -83,15 +79,22 @@ final class FailoverHttpClient implements AutoCloseable {
                         throw e;
                     }
                     failure = failure == null || rankFailure(e) >= rankFailure(failure) ? e : failure;
+                    deadline.recordFailure(e);
+                    if (e.findProgress() != null) {
+                        // This is the leader's answer, which every other member would forward too.
+                        preferredIndex = index;
+                        retryInterval = PROGRESS_POLL_INTERVAL;
+                        break;
+                    }
                 }
             }
             if (staleDocument != null) {
                 return staleDocument;
             }
-            if (System.nanoTime() - startNanos >= retryTimeout.toNanos()) {
+            if (deadline.hasExpired()) {
                 throw Objects.requireNonNull(failure, "the list of ledger URLs is empty");
             }
-            Polling.sleep(RETRY_INTERVAL);
+            Polling.sleep(retryInterval);
         }
     }
 

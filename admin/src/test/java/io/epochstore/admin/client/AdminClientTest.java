@@ -3,9 +3,11 @@ package io.epochstore.admin.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.epochstore.admin.api.OperationRequest;
+import io.epochstore.common.Polling;
 import io.epochstore.core.map.OperationType;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -81,6 +83,47 @@ class AdminClientTest {
         }
     }
 
+    @Test
+    void waitsForAChangeOfMembersWhileItAdvances() throws IOException {
+        Duration retryTimeout = Duration.ofMillis(500);
+        URI member = startServer(exchange -> {
+            switch (idempotencyKeys.size()) {
+                case 0 -> {
+                    Polling.sleep(retryTimeout.multipliedBy(2));
+                    sendJson(exchange, 504, "{'code': 'OUTCOME_UNKNOWN'}");
+                }
+                case 1, 2 -> sendJson(exchange, 504, "{'code': 'OUTCOME_UNKNOWN', 'progress': 'first'}");
+                case 3 -> sendJson(exchange, 504, "{'code': 'OUTCOME_UNKNOWN', 'progress': 'second'}");
+                case 4 -> sendJson(exchange, 503, "{'code': 'NO_QUORUM'}");
+                default -> sendJson(exchange, 200, "{'term': 7}", "Epochstore-Final-Result");
+            }
+        });
+        List<String> steps = new ArrayList<>();
+        try (var client = new AdminClient(() -> List.of(member), () -> "token", null, retryTimeout)) {
+            assertThat(client.changeMembers(List.of(), List.of("ledger-1"), steps::add)
+                            .value()
+                            .term())
+                    .isEqualTo(7);
+        }
+        assertThat(steps).containsExactly("first", "second");
+        assertThat(idempotencyKeys).containsOnly(idempotencyKeys.getFirst());
+    }
+
+    @Test
+    @Timeout(60)
+    void stopsWaitingForAChangeOfMembersThatRepeatsItsSteps() throws IOException {
+        URI member = startServer(exchange -> sendJson(
+                exchange,
+                504,
+                "{'code': 'OUTCOME_UNKNOWN', 'progress': 'step %d'}".formatted(idempotencyKeys.size() % 2)));
+        try (var client = new AdminClient(() -> List.of(member), () -> "token", null, Duration.ofMillis(200))) {
+            assertThatThrownBy(() -> client.changeMembers(List.of(), List.of("ledger-1")))
+                    .isInstanceOfSatisfying(
+                            AdminException.class,
+                            e -> assertThat(e.getCode()).isEqualTo(AdminException.OUTCOME_UNKNOWN));
+        }
+    }
+
     private static void assertSettingsChangeFails(AdminClient client, String expectedCode) {
         assertThatThrownBy(() -> client.updateSettings(Map.of("scrub_rate", "0")))
                 .isInstanceOfSatisfying(
@@ -133,13 +176,15 @@ class AdminClientTest {
     }
 
     private URI startMember(int status, String json, String... headerNames) throws IOException {
-        return startServer(exchange -> {
-            idempotencyKeys.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
-            List.of(headerNames).forEach(name -> exchange.getResponseHeaders().add(name, "true"));
-            exchange.sendResponseHeaders(status, 0);
-            exchange.getResponseBody().write(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
-            exchange.close();
-        });
+        return startServer(exchange -> sendJson(exchange, status, json, headerNames));
+    }
+
+    private void sendJson(HttpExchange exchange, int status, String json, String... headerNames) throws IOException {
+        idempotencyKeys.add(String.valueOf(exchange.getRequestHeaders().getFirst("Idempotency-Key")));
+        List.of(headerNames).forEach(name -> exchange.getResponseHeaders().add(name, "true"));
+        exchange.sendResponseHeaders(status, 0);
+        exchange.getResponseBody().write(json.replace('\'', '"').getBytes(StandardCharsets.UTF_8));
+        exchange.close();
     }
 
     private URI startServer(HttpHandler handler) throws IOException {

@@ -2,14 +2,17 @@ package io.epochstore.cli.admin;
 
 import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.api.LedgerStatus;
+import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.Connection;
 import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.Table;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,8 +41,7 @@ public final class MembersCommand implements Runnable {
     public void run() {
         AdminResponse<LedgerStatus> response = addedMembers.isEmpty() && removedNames.isEmpty()
                 ? connection.sendRequest(AdminRoute.MEMBERS)
-                : connection.callAdmin(client -> client.changeMembers(
-                        addedMembers.stream().map(MemberAddress::toString).toList(), removedNames));
+                : changeMembers();
         Objects.requireNonNull(parent).getOutput().printResponse(response, ledger -> {
             Table table = new Table("NAME", "ROLE", "APPLIED", "ADMIN URL");
             for (LedgerStatus.Member member : ledger.members()) {
@@ -47,5 +49,21 @@ public final class MembersCommand implements Runnable {
             }
             return table.formatRows();
         });
+    }
+
+    /** Fails over to the added members too, since a removed member exits, and those may be the only ones that know the result. */
+    private AdminResponse<LedgerStatus> changeMembers() {
+        Connection.Target target = connection.resolveTarget();
+        boolean usesTls =
+                target.adminUrls().stream().anyMatch(url -> url.getScheme().equals("https"));
+        List<URI> adminUrls = Stream.concat(
+                        target.adminUrls().stream(),
+                        addedMembers.stream().map(member -> URI.create(member.formatAdminUrl(usesTls))))
+                .distinct()
+                .toList();
+        try (AdminClient client = target.createAdminClient(adminUrls)) {
+            return client.changeMembers(
+                    addedMembers.stream().map(MemberAddress::toString).toList(), removedNames, Output::printProgress);
+        }
     }
 }

@@ -69,12 +69,16 @@ public final class Connection {
             String token,
             @Nullable Path caFile) {
         public AdminClient createAdminClient() {
+            return createAdminClient(adminUrls);
+        }
+
+        public AdminClient createAdminClient(List<URI> memberUrls) {
             if (token.isEmpty()) {
                 throw new CommandException(
                         ExitCode.USAGE, "the admin API needs a token; pass --token-file or set EPOCHSTORE_TOKEN");
             }
             return new AdminClient(
-                    adminUrls, token, caFile == null ? null : TrustedCertificates.createAdminSslContext(caFile));
+                    memberUrls, token, caFile == null ? null : TrustedCertificates.createAdminSslContext(caFile));
         }
 
         @Override

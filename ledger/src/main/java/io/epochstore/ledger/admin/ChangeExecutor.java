@@ -1,6 +1,7 @@
 package io.epochstore.ledger.admin;
 
 import io.epochstore.admin.api.AdminJson;
+import io.epochstore.admin.api.ChangeProgress;
 import io.epochstore.admin.api.ErrorResponse;
 import io.epochstore.admin.api.OperationBlocker;
 import io.epochstore.admin.api.OperationStatus;
@@ -77,6 +78,12 @@ final class ChangeExecutor {
             reply = executeFencedChange(Change.CODEC.decode(request));
         } catch (HttpException e) {
             reply = createErrorReply(e);
+        } catch (MemberChange.InProgressException e) {
+            String message = "this change of the members continues, and is " + e.getMessage();
+            reply = createReply(
+                    HttpResponseStatus.GATEWAY_TIMEOUT,
+                    new ErrorResponse(RejectionCode.OUTCOME_UNKNOWN.name(), message),
+                    new ChangeProgress(e.getMessage()));
         } catch (IOException e) {
             reply = createErrorReply(createUnknownOutcome(e));
         }

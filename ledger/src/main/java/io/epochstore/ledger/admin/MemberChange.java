@@ -12,8 +12,8 @@ import io.epochstore.ledger.state.ChangeResult;
 import io.epochstore.ledger.state.RejectionCode;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -25,8 +25,15 @@ import java.util.concurrent.ConcurrentHashMap;
  * another change starts. So no step follows a stored result, or undoes a later change.
  */
 final class MemberChange {
+    /** An earlier attempt with the same key is running. The message is its current step. */
+    static final class InProgressException extends IOException {
+        InProgressException(String progress) {
+            super(progress);
+        }
+    }
+
     private final AdminContext context;
-    private final Set<ChangeKey> runningKeys = ConcurrentHashMap.newKeySet();
+    private final Map<ChangeKey, String> progressByRunningKey = new ConcurrentHashMap<>();
 
     MemberChange(AdminContext context) {
         this.context = context;
@@ -38,13 +45,14 @@ final class MemberChange {
                 change.idempotencyKey(), () -> UUID.randomUUID().toString());
         ChangeKey key = Objects.requireNonNull(
                 ChangeKey.of(idempotencyKey, "members", change.additions(), change.removedNames()));
-        if (!runningKeys.add(key)) {
-            throw createUnknownOutcome("an earlier attempt is in progress");
+        String progress = progressByRunningKey.putIfAbsent(key, "checking the members");
+        if (progress != null) {
+            throw new InProgressException(progress);
         }
         try {
             executeOnce(change, key);
         } finally {
-            runningKeys.remove(key);
+            progressByRunningKey.remove(key);
         }
     }
 
@@ -59,7 +67,7 @@ final class MemberChange {
         // A later change may have restored the voters that the first attempt found.
         if (!stored.equals(start) || (isRepeat && hasLaterChange(key))) {
             continueChange(change, key, status);
-        } else if (executeChange(change, status) instanceof ChangeResult.Rejected rejected) {
+        } else if (executeChange(change, key, status) instanceof ChangeResult.Rejected rejected) {
             recordRejection(key, rejected, isRepeat);
             return;
         }
@@ -87,7 +95,7 @@ final class MemberChange {
                     "another change of the members has followed this one, which may have taken some of its steps; list the members";
             AdminErrors.unwrapResult(
                     context.recordResult(key, new ChangeResult.Rejected(RejectionCode.SUPERSEDED, message)));
-        } else if (executeChange(remainder, status) instanceof ChangeResult.Rejected rejected) {
+        } else if (executeChange(remainder, key, status) instanceof ChangeResult.Rejected rejected) {
             throw createUnknownOutcome("it was interrupted, and cannot continue now: " + rejected.message());
         }
     }
@@ -112,9 +120,14 @@ final class MemberChange {
         AdminErrors.unwrapResult(context.recordResult(key, rejected));
     }
 
-    private ChangeResult executeChange(Change.ChangeMembers change, MemberStatus expectedStatus) {
+    private ChangeResult executeChange(Change.ChangeMembers change, ChangeKey key, MemberStatus expectedStatus) {
         try {
-            context.member().changeMembers(change.additions(), change.removedNames(), expectedStatus);
+            context.member()
+                    .changeMembers(
+                            change.additions(),
+                            change.removedNames(),
+                            expectedStatus,
+                            progress -> progressByRunningKey.put(key, progress));
             return new ChangeResult.MembersChanged();
         } catch (MembershipException e) {
             RejectionCode code = switch (e.getKind()) {

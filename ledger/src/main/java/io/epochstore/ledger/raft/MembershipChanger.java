@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,11 @@ final class MembershipChanger {
     }
 
     /** Adds running processes and removes members. An addition under a member's name replaces that member. */
-    void changeMembers(List<MemberAddress> additions, List<String> removedNames, MemberStatus expectedStatus)
+    void changeMembers(
+            List<MemberAddress> additions,
+            List<String> removedNames,
+            MemberStatus expectedStatus,
+            Consumer<String> progressListener)
             throws MembershipException {
         List<Voter> current = getStableVoters();
         Map<String, Voter> nextByName = new TreeMap<>();
@@ -74,7 +79,7 @@ final class MembershipChanger {
         if (replica.getVoterSet().getEntryNumber() != expectedStatus.voterSet().getEntryNumber()) {
             throw new MembershipException(Kind.CHANGE_IN_PROGRESS, "the members have changed during this request");
         }
-        commitVoters(current, next);
+        commitVoters(current, next, progressListener);
     }
 
     /** Swaps in a member that has come back at a voter's address with another disk. */
@@ -87,7 +92,7 @@ final class MembershipChanger {
         List<Voter> next = current.stream()
                 .map(member -> member.address().equals(voter.address()) ? voter : member)
                 .toList();
-        commitVoters(current, next);
+        commitVoters(current, next, _ -> {});
     }
 
     private List<Voter> getStableVoters() throws MembershipException {
@@ -148,14 +153,17 @@ final class MembershipChanger {
         }
     }
 
-    private void commitVoters(List<Voter> initial, List<Voter> next) throws MembershipException {
+    private void commitVoters(List<Voter> initial, List<Voter> next, Consumer<String> progressListener)
+            throws MembershipException {
         List<Voter> current = initial;
         try {
             do {
                 List<Voter> step = planStep(current, next);
                 if (step.size() < current.size()) {
-                    HistoryHandover.awaitCopies(client, current, next);
+                    HistoryHandover.awaitCopies(client, current, next, progressListener);
                 }
+                progressListener.accept("changing the voters to "
+                        + step.stream().map(Voter::name).sorted().toList());
                 commitStep(current, step);
                 current = step;
             } while (!Set.copyOf(current).equals(Set.copyOf(next)));

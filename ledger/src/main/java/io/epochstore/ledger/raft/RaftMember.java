@@ -40,6 +40,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -292,9 +293,13 @@ public final class RaftMember implements Closeable {
     }
 
     /** On the leader, adds and removes members one at a time, if its term and voters are those of {@code expectedStatus}. */
-    public void changeMembers(List<MemberAddress> additions, List<String> removedNames, MemberStatus expectedStatus)
+    public void changeMembers(
+            List<MemberAddress> additions,
+            List<String> removedNames,
+            MemberStatus expectedStatus,
+            Consumer<String> progressListener)
             throws MembershipException {
-        changer.changeMembers(additions, removedNames, expectedStatus);
+        changer.changeMembers(additions, removedNames, expectedStatus, progressListener);
     }
 
     /**

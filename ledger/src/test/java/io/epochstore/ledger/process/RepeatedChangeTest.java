@@ -162,7 +162,7 @@ class RepeatedChangeTest {
 
     private static void takeFirstStep(TestLedger ledger, List<MemberAddress> additions) throws Exception {
         RaftMember leader = MemberDivergenceTest.getMember(ledger, ledger.findLeader(1));
-        leader.changeMembers(additions.subList(0, 1), List.of(), recordStart(leader, additions, List.of()));
+        leader.changeMembers(additions.subList(0, 1), List.of(), recordStart(leader, additions, List.of()), _ -> {});
     }
 
     private static MemberStatus recordStart(
