@@ -2,6 +2,7 @@ package io.epochstore.ledger.state;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.codec.Since;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.Collections;
@@ -58,9 +59,9 @@ public record AdmissionEvidence(
                 || Collections.binarySearch(sync.partitionsByNodeId().getOrDefault(nodeId, List.of()), partition) >= 0;
     }
 
-    /** Whether {@code set} needs proof. One that began after the leader's last look does not. */
-    boolean isProbed(ReplicaSet set) {
-        return sync != null && set.startEpoch() <= sync.epoch();
+    /** Whether {@code set} needs proof. One that began after the leader's evaluation does only if it may have absorbed an earlier set. */
+    boolean isProbed(ClusterMap map, ReplicaSet set) {
+        return sync != null && (set.startEpoch() <= sync.epoch() || (map.hasVersion4Rules() && !set.isCurrent()));
     }
 
     Space getSpace(int nodeId) {

@@ -128,7 +128,7 @@ public final class RemovalAdmission {
     private boolean isUnproven(int partition) {
         Assignment assignment = map.getAssignment(partition);
         List<ReplicaSet> sets = Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
-                .filter(evidence::isProbed)
+                .filter(set -> evidence.isProbed(map, set))
                 .toList();
         boolean mayHoldWrites = hasFormerHolder(partition)
                 || sets.stream().anyMatch(set -> set.listNodeIds().stream().anyMatch(nodeIds::contains));

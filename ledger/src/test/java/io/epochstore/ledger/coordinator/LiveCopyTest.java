@@ -14,9 +14,12 @@ import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
+import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.HolderFilter;
 import io.epochstore.ledger.state.OperationRequest;
+import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.SafetyCheck;
+import io.epochstore.ledger.state.StateMachine;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -142,6 +145,29 @@ class LiveCopyTest {
 
         assertThat(submitOperation(MAINTENANCE, "node-1").state()).isEqualTo(OperationState.REFUSED);
         assertThat(getAssignment().previous()).allMatch(set -> set.startEpoch() > requestEpoch);
+    }
+
+    @Test
+    void setThatAbsorbsAnEarlierOneAfterTheProbeNeedsProof() {
+        fixture = new CoordinatorFixture(3, 3);
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fixture.nodes.get("node-3").canFetchMissedWrites = false;
+        assertThat(submitOperation(MAINTENANCE, "node-1").state()).isEqualTo(OperationState.REFUSED);
+        Command request = fixture.appendedCommands.reversed().stream()
+                .filter(Command.SubmitOperation.class::isInstance)
+                .findFirst()
+                .orElseThrow();
+
+        // The same command, if two registrations precede it in the log.
+        for (int restartCount = 0; restartCount < 2; restartCount++) {
+            fixture.restartNode("node-1");
+            fixture.runSeconds(1);
+        }
+
+        assertThat(StateMachine.applyCommand(fixture.getState(), request).outcome())
+                .isInstanceOfSatisfying(
+                        Outcome.Decided.class,
+                        decided -> assertThat(decided.operation().state()).isEqualTo(OperationState.REFUSED));
     }
 
     @Test
