@@ -39,6 +39,7 @@ class Connections:
         if token is not None and not re.fullmatch("[!-~]+", token):
             raise ValueError("the token must be one word of printable ASCII characters")
         self._headers = {} if token is None else {"authorization": f"Bearer {token}"}
+        self._token = token
         self._ca_file = ca_file
         self._allow_http = allow_http
         self._pool_size = pool_size
@@ -47,6 +48,10 @@ class Connections:
             os.stat(ca_file)
             ssl.create_default_context(cafile=ca_file)
         self._reset_connections()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """A worker process gets the settings, and opens its own connections."""
+        return Connections, (self._token, self._ca_file, self._allow_http, self._pool_size)
 
     def is_permitted(self, url: str) -> bool:
         """Whether requests may go to `url`, by the command line's rule for a token without TLS."""

@@ -50,6 +50,12 @@ class Router:
         self._last_failure_time = -math.inf
         self._failure_times: dict[str, float] = {}
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A worker process starts with the placement and the failures, since the seeds may be down by then."""
+        state = {**vars(self), "_failure_times": self._failure_times.copy()}
+        del state["_refresh_lock"]
+        return Router, (self._connections, self._seed_urls, self._is_direct, self._timeout), state
+
     def get_placement(self) -> Placement:
         """Is empty if no node has sent one, or the client is not direct. One caller at a time refreshes it."""
         has_failure = self._last_failure_time > self._refresh_time or not self._placement.node_urls

@@ -6,7 +6,9 @@ transfer, for any reason, is repeated over HTTP, so only that path retries and r
 
 import collections
 import dataclasses
+import functools
 import itertools
+import os
 import threading
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
@@ -18,6 +20,7 @@ from epochstore._messages import MESSAGES
 from epochstore._progress import ByteCounter, Progress, track_progress
 from epochstore._router import INITIAL_ATTEMPT_TIMEOUT_SECONDS, Router
 from epochstore._tasks import map_in_parallel, split_into_batches
+from epochstore._workers import MIN_ITEM_COUNT_PER_WORKER, Key, Result, Value, run_in_workers
 from epochstore.errors import InvalidTreeError
 
 MAX_BATCHED_BLOB_BYTES = 1 << 20
@@ -48,25 +51,50 @@ class CheckResult:
 
 
 class Transfers:
-    def __init__(self, connections: Connections, router: Router, namespace: str | None, thread_count: int) -> None:
+    def __init__(
+        self, connections: Connections, router: Router, namespace: str | None, thread_count: int, process_count: int
+    ) -> None:
         self.http = HttpApi(connections, router, namespace)
         self._connections = connections
         self._router = router
-        self._instance_name = "" if namespace is None else f"ns/{namespace}"
+        self._namespace = namespace
         self._thread_count = thread_count
+        self._process_count = process_count
         self._serial_lock = threading.Lock()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        return Transfers, (self._connections, self._router, self._namespace, self._thread_count, self._process_count)
+
+    def divide_work(
+        self,
+        function: Callable[["Transfers", Mapping[Key, Value], ByteCounter], Result],
+        items: Mapping[Key, Value],
+        get_size: Callable[[Key], int],
+        add_bytes: ByteCounter,
+        sources: Iterable[Source] = (),
+    ) -> list[Result]:
+        """Calls `function` for shares of `items`, in worker processes if there are many. It may read `sources`."""
+        worker_count = min(
+            self._process_count,
+            self._thread_count,
+            len(os.sched_getaffinity(0)),
+            len(items) // MIN_ITEM_COUNT_PER_WORKER,
+        )
+        if worker_count < 2 or not all(map(_is_shared_path, sources)):
+            return [function(self, items, add_bytes)]
+        keys = sorted(items, key=get_size, reverse=True)
+        shares = [{key: items[key] for key in keys[index::worker_count]} for index in range(worker_count)]
+        transfers = Transfers(self._connections, self._router, self._namespace, self._thread_count // worker_count, 1)
+        results, remaining_items = run_in_workers(functools.partial(function, transfers), shares, add_bytes)
+        return [*results, function(self, remaining_items, add_bytes)] if remaining_items else results
 
     def hash_files(self, sizes_by_path: Mapping[str, int], progress: Progress) -> dict[str, Blob]:
         """The sizes are estimates, which only divide the work."""
-        batches = list(split_into_batches(sizes_by_path, sizes_by_path.__getitem__, MAX_BATCH_BLOB_COUNT, 16 << 20))
         with track_progress(progress, "hash", sum(sizes_by_path.values())) as add_bytes:
-
-            def hash_batch(paths: list[str]) -> list[tuple[str, Blob]]:
-                results = [(path, hash_file(path)) for path in paths]
-                add_bytes(sum(sizes_by_path[path] for path in paths))
-                return results
-
-            return dict(itertools.chain.from_iterable(map_in_parallel(hash_batch, batches, min(4, self._thread_count))))
+            shares = self.divide_work(
+                Transfers._hash_share, sizes_by_path, sizes_by_path.__getitem__, add_bytes, sizes_by_path
+            )
+        return dict(itertools.chain.from_iterable(shares))
 
     def check_blobs(self, blobs: Collection[Blob], verify: bool) -> CheckResult:
         """The sizes may be 0 if unknown."""
@@ -86,13 +114,9 @@ class Transfers:
         # For one small blob, the check would cost the round trip that it can save.
         needs_check = len(sources) > 1 or any(blob.size > MAX_BATCHED_BLOB_BYTES for blob in sources)
         saved = self.check_blobs(sources, verify=True).saved if needs_check else frozenset()
-        blobs = [blob for blob in sources if blob.digest not in saved]
-        with track_progress(progress, "upload", sum(blob.size for blob in blobs)) as add_bytes:
-            self._transfer_blobs(
-                blobs,
-                lambda url, batch: self._upload_batch(url, batch, sources, add_bytes),
-                lambda blob: self.http.upload_blob(blob, sources[blob], add_bytes),
-            )
+        sources = {blob: source for blob, source in sources.items() if blob.digest not in saved}
+        with track_progress(progress, "upload", sum(blob.size for blob in sources)) as add_bytes:
+            self.divide_work(Transfers._upload_share, sources, lambda blob: blob.size, add_bytes, sources.values())
 
     def download_blobs(
         self, blobs: Collection[Blob], accept_content: Callable[[Blob, bytes], None], download: Callable[[Blob], None]
@@ -108,6 +132,22 @@ class Transfers:
 
         self.download_blobs(blobs, contents.__setitem__, read_blob)
         return contents
+
+    def _hash_share(self, sizes_by_path: Mapping[str, int], add_bytes: ByteCounter) -> list[tuple[str, Blob]]:
+        def hash_batch(paths: list[str]) -> list[tuple[str, Blob]]:
+            results = [(path, hash_file(path)) for path in paths]
+            add_bytes(sum(sizes_by_path[path] for path in paths))
+            return results
+
+        batches = list(split_into_batches(sizes_by_path, sizes_by_path.__getitem__, MAX_BATCH_BLOB_COUNT, 16 << 20))
+        return list(itertools.chain.from_iterable(map_in_parallel(hash_batch, batches, min(4, self._thread_count))))
+
+    def _upload_share(self, sources: Mapping[Blob, Source], add_bytes: ByteCounter) -> None:
+        self._transfer_blobs(
+            sources,
+            lambda url, batch: self._upload_batch(url, batch, sources, add_bytes),
+            lambda blob: self.http.upload_blob(blob, sources[blob], add_bytes),
+        )
 
     def _transfer_blobs(
         self,
@@ -152,7 +192,8 @@ class Transfers:
     def _upload_batch(
         self, url: str, batch: list[Blob], sources: Mapping[Blob, Source], add_bytes: ByteCounter
     ) -> list[Blob]:
-        request = MESSAGES["BatchUpdateBlobsRequest"](instance_name=self._instance_name)
+        instance_name = "" if self._namespace is None else f"ns/{self._namespace}"
+        request = MESSAGES["BatchUpdateBlobsRequest"](instance_name=instance_name)
         for blob in batch:
             with open_source(sources[blob]) as file:
                 item = request.requests.add(data=file.read(blob.size))
@@ -199,6 +240,11 @@ def create_size_check(blob: Blob) -> Callable[[int], None]:
             raise InvalidTreeError(f"the blob {blob.digest} has size={size}, but its directory records {blob.size}")
 
     return check_size
+
+
+def _is_shared_path(source: Source) -> bool:
+    """Returns whether `source` is a path that names the same file in a worker process."""
+    return isinstance(source, str) and not source.startswith(("/proc/", "/dev/fd/", "/dev/std"))
 
 
 def _interleave(groups: Iterable[Iterable[list[Blob]]]) -> list[list[Blob]]:

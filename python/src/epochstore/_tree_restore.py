@@ -15,7 +15,7 @@ import fcntl
 import os
 import shutil
 import stat
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from epochstore._digests import CHUNK_BYTES, Blob
 from epochstore._files import (
@@ -33,6 +33,9 @@ from epochstore._tree_reader import read_tree
 
 MAX_PATH_BYTES = 4095
 TEMPORARY_NAME_BYTES = len(RESTORE_PREFIX) + 16
+
+# The path and the mode.
+OutputFile = tuple[str, int]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -65,13 +68,14 @@ def restore_tree(
         files_by_blob = collections.defaultdict(list)
         for change in changes:
             if isinstance(change.entry, FileEntry):
-                files_by_blob[change.entry.blob].append(change)
+                mode = compute_mode(change.old_status, change.entry.is_executable)
+                files_by_blob[change.entry.blob].append((change.path, mode))
         total_bytes = sum(blob.size for blob in files_by_blob)
         if not dry_run:
             _delete_abandoned_files(existing_directories, entries)
             _create_directories_and_links(changes)
             with track_progress(progress, "download", total_bytes) as add_bytes:
-                _download_files(transfers, files_by_blob, add_bytes)
+                transfers.divide_work(_download_files, files_by_blob, lambda blob: blob.size, add_bytes)
     return RestoreResult(
         sorted(change.tree_path for change in changes if not change.old_status),
         sorted(change.tree_path for change in changes if change.old_status),
@@ -160,25 +164,27 @@ def _create_directories_and_links(changes: list[Change]) -> None:
                 os.symlink(convert_to_local(change.entry.target), replacement.temporary_path)
 
 
-def _download_files(transfers: Transfers, files_by_blob: dict[Blob, list[Change]], add_bytes: ByteCounter) -> None:
-    def open_output(change: Change) -> FileReplacement:
-        is_executable = isinstance(change.entry, FileEntry) and change.entry.is_executable
-        return FileReplacement(change.path, RESTORE_PREFIX, compute_mode(change.old_status, is_executable))
+def _download_files(
+    transfers: Transfers, files_by_blob: Mapping[Blob, list[OutputFile]], add_bytes: ByteCounter
+) -> None:
+    def open_output(output: OutputFile) -> FileReplacement:
+        path, mode = output
+        return FileReplacement(path, RESTORE_PREFIX, mode)
 
     def write_content(blob: Blob, content: bytes) -> None:
-        for change in files_by_blob[blob]:
-            with open_output(change) as file:
+        for output in files_by_blob[blob]:
+            with open_output(output) as file:
                 file.write(content)
         add_bytes(blob.size)
 
     def download_blob(blob: Blob) -> None:
-        first_change, *other_changes = files_by_blob[blob]
-        with open_output(first_change) as file:
+        first_output, *other_outputs = files_by_blob[blob]
+        with open_output(first_output) as file:
             transfers.http.download_blob(
                 blob.digest, lambda chunk: add_bytes(file.write(chunk)), create_size_check(blob)
             )
-            for change in other_changes:
-                with open(file.temporary_path, "rb") as source, open_output(change) as copy:
+            for output in other_outputs:
+                with open(file.temporary_path, "rb") as source, open_output(output) as copy:
                     shutil.copyfileobj(source, copy, CHUNK_BYTES)
 
     transfers.download_blobs(files_by_blob, write_content, download_blob)

@@ -37,6 +37,7 @@ class Client:
         direct: Whether to send requests to the replicas. Otherwise all go to `urls` over HTTP/1.1, as a proxy needs.
         timeout: For how many seconds a request that fails is repeated.
         thread_count: The number of concurrent requests of one call.
+        process_count: The most worker processes of a call with thousands of files. With 1 it starts none.
         allow_http: Permits sending the token unencrypted beyond loopback, or despite `ca_file`.
     """
 
@@ -51,10 +52,11 @@ class Client:
         direct: bool = True,
         timeout: float = 30,
         thread_count: int = 16,
+        process_count: int = 8,
         allow_http: bool = False,
     ) -> None:
-        if not timeout > 0 or thread_count < 1:
-            raise ValueError(f"timeout={timeout} and thread_count={thread_count} must be positive")
+        if not timeout > 0 or thread_count < 1 or process_count < 1:
+            raise ValueError(f"{timeout=}, {thread_count=} and {process_count=} must be positive")
         if token is None and token_file is not None:
             token = Path(token_file).read_text("utf-8-sig")
         if token is None:
@@ -67,6 +69,7 @@ class Client:
                 raise ValueError(f"url={url} is unencrypted despite a token or ca_file; use https, or allow_http=True")
         self._router = Router(self._connections, seed_urls, direct, timeout)
         self._thread_count = thread_count
+        self._process_count = process_count
         self._transfers = self._create_transfers(namespace)
 
     def __enter__(self) -> Self:
@@ -170,7 +173,7 @@ class Client:
     def _create_transfers(self, namespace: str | None) -> Transfers:
         if namespace is not None and not re.fullmatch("[a-z0-9][a-z0-9._-]{0,62}", namespace):
             raise ValueError(f"invalid namespace={namespace!r}, expected 1 to 63 of a-z, 0-9 and, not first, '._-'")
-        return Transfers(self._connections, self._router, namespace, self._thread_count)
+        return Transfers(self._connections, self._router, namespace, self._thread_count, self._process_count)
 
 
 def _check_collection(parameter_name: str, value: object) -> None:
