@@ -12,6 +12,8 @@ import io.epochstore.core.message.ErrorCode;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -55,6 +57,8 @@ public final class Mirror {
     private interface Request<T> {
         T send() throws IOException;
     }
+
+    private record Batch(List<ListedBlob> blobs, List<ListedBlob> missingBlobs) {}
 
     /** The source's copy of one blob cannot be read. */
     private static final class UnreadableBlobException extends IOException {
@@ -122,10 +126,7 @@ public final class Mirror {
                 if (afterDigest != null) {
                     listing.submitTask(() -> nextPage.set(listPage(page.nextAfterDigest())));
                 }
-                List<ListedBlob> blobs = page.blobs();
-                for (int index = 0; index < blobs.size(); index += BATCH_BLOB_COUNT) {
-                    submitBatch(blobs.subList(index, Math.min(index + BATCH_BLOB_COUNT, blobs.size())), copies);
-                }
+                submitPage(page.blobs(), copies);
                 listing.awaitTasks();
             } while (afterDigest != null);
             copies.awaitTasks();
@@ -140,10 +141,33 @@ public final class Mirror {
         return retryRequest(() -> source.listBlobs(afterDigest));
     }
 
-    private void submitBatch(List<ListedBlob> blobs, TaskGroup copies) throws IOException {
-        List<ListedBlob> missingBlobs = retryRequest(() -> target.findMissing(blobs, shouldVerify));
-        tracker.addBatch(blobs, missingBlobs.size());
-        for (ListedBlob blob : missingBlobs) {
+    /** Checks each batch while the previous one is copied. */
+    private void submitPage(List<ListedBlob> blobs, TaskGroup copies) throws IOException {
+        AtomicReference<Batch> checkedBatch = new AtomicReference<>();
+        try (TaskGroup checks = new TaskGroup(1)) {
+            for (int index = 0; index < blobs.size(); index += BATCH_BLOB_COUNT) {
+                List<ListedBlob> nextBlobs = blobs.subList(index, Math.min(index + BATCH_BLOB_COUNT, blobs.size()));
+                Batch batch = checkedBatch.get();
+                checks.submitTask(() -> checkedBatch.set(
+                        new Batch(nextBlobs, retryRequest(() -> target.findMissing(nextBlobs, shouldVerify)))));
+                if (batch != null) {
+                    submitBatch(batch, copies);
+                }
+                checks.awaitTasks();
+            }
+        }
+        if (checkedBatch.get() instanceof Batch lastBatch) {
+            submitBatch(lastBatch, copies);
+        }
+    }
+
+    private void submitBatch(Batch batch, TaskGroup copies) throws IOException {
+        tracker.addBatch(batch.blobs(), batch.missingBlobs().size());
+        // In the order of their digests, concurrent copies would share one partition's nodes and one directory's lock.
+        List<ListedBlob> shuffledBlobs = new ArrayList<>(batch.missingBlobs());
+        Collections.shuffle(shuffledBlobs);
+        for (int index = 0; index < shuffledBlobs.size(); index++) {
+            ListedBlob blob = shuffledBlobs.get(index);
             // A small blob waits here, where no timeout runs, and a large one before each chunk.
             if (!isLarge(blob)) {
                 TaskGroup.sleepNanos(
@@ -151,7 +175,7 @@ public final class Mirror {
             }
             int slotCount = countSlots(blob);
             largeBlobSlots.acquireUninterruptibly(slotCount);
-            tracker.advanceTo(blob.digest());
+            tracker.advanceTo(batch.missingBlobs().get(index).digest());
             copies.submitTask(() -> {
                 try {
                     copyBlob(blob);
@@ -160,7 +184,7 @@ public final class Mirror {
                 }
             });
         }
-        tracker.advanceTo(blobs.getLast().digest());
+        tracker.advanceTo(batch.blobs().getLast().digest());
     }
 
     /** Under a rate limit only two large blobs move at once, so that no chunk waits long for its turn. */
