@@ -114,8 +114,9 @@ class Worker:
             if not self._has_task:
                 self._process.kill()
             self._process.wait()
-        for resource in (self._connection, self._socket, self._worker_socket):
-            resource.close()
+        self._connection.close()
+        self._socket.close()
+        self._worker_socket.close()
 
     def _receive_message(self, deadline: float = float("inf")) -> Any:
         assert self._process

@@ -89,6 +89,23 @@ class MirrorTest {
     }
 
     @Test
+    void copiesEveryBatchOfSeveralPages() throws IOException {
+        runMirror(formatNamespace(source), backup).assertSuccess();
+        List<String> digests = new ArrayList<>();
+        for (int index = 0; index < 4500; index++) {
+            digests.add(writeBackupFile(16).getFileName().toString());
+        }
+        Path secondBackup = workDirectory.resolve("second-backup");
+
+        runMirror(backup, formatNamespace(target)).assertSuccess();
+        CommandResult result = runMirror(formatNamespace(target), secondBackup).assertSuccess();
+
+        assertThat(listDigests(target)).isEqualTo(digests.stream().sorted().toList());
+        assertThat(result.stdout()).contains("0 were present already; copied 4,500");
+        assertThat(runMirror(formatNamespace(target), secondBackup).stdout()).contains("4,500 were present already");
+    }
+
+    @Test
     void verificationReplacesDamagedFilesAndDeletesNothing() throws IOException {
         List<Digest> digests = putBlobs(source, 100, 3_000_000, 200);
         runMirror(formatNamespace(source), backup).assertSuccess();
