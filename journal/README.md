@@ -100,10 +100,10 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [host-names](host-names.md) | The last known address is kept, and refreshed on use | Periodic refreshes; addresses in the map; Netty's DNS client |
 | [tls](tls.md) | BoringSSL, with handshakes and bulk sockets off the loop | The JDK's provider; ticket keys on disk; `SCHED_IDLE` |
 | [machine-identity](machine-identity.md) | Roles in certificates, revocation by machine ID, and hashed tokens | A CA for each role; a revocation list in the ledger; signed maps |
-| [python-package](python-package.md) | gRPC batches for small blobs and HTTP for the rest, sent to replicas by a published placement | One request for each blob; redirects; generated protobuf code; errors that are an `OSError` |
+| [python-package](python-package.md) | gRPC batches for small blobs and HTTP for the rest, sent to replicas by a published placement; worker processes for many files | `multiprocessing`; one request for each blob; redirects; generated protobuf code; errors that are an `OSError` |
 | [trees](trees.md) | One `Directory` message for each directory; files are replaced by rename | One `Tree` blob; deleting a directory for a file; a resume journal |
 | [workspaces](workspaces.md) | A restore plans before it writes; the cache gives clones or copies, and verifies each use | Staging all files; hard links; waiting at once for another job |
-| [mirror](mirror.md) | A mirror keeps no state, and syncs each file before it names it | A cursor file; pack files; one `syncfs` at the end |
+| [mirror](mirror.md) | A mirror keeps no state, and syncs each file before it names it | A cursor file; pack files; one `syncfs` at the end, or for each group; fewer concurrent syncs |
 
 ## HTTP, gRPC and build caches
 

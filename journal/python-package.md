@@ -41,6 +41,28 @@ During a drain and a crash, Python's elapsed time divided by the command line's,
 | Without the turns | 0.74, 1.08, 1.14 | 1.52, 1.20, **2.16** |
 | With them | 1.01, 0.90, 0.92 | 0.91, 1.56, 1.17 |
 
-The ratio is unmeasured on an idle machine with many cores, where the command line restores in 1.8 s ([trees](trees.md)) and the interpreter's lock would weigh more. The next step there would be worker processes.
-
 The tests passed with Debian 12's libraries, and with Python 3.14, urllib3 2.8, grpcio 1.80, protobuf 6.33 and fsspec 2026.9. With the latter, pandas 3.0 and Zarr 3.3 read from a tree.
+
+## Worker processes
+
+On 32 idle cores those ratios did not hold: during a drain and a crash, a restore took 9.1 to 10.7 s against the command line's 2.8 to 3.3 s. More threads made it slower, and the time was the kernel's:
+each system call hands the interpreter's lock to a thread on another core. The files' own work is about 8 CPU s, so no tuning of one process could reach 5.6 s with any margin.
+
+Seconds without faults, TLS, ext4, 32 vCPUs of an AMD EPYC. The last row is from a second, somewhat faster machine:
+
+| Version | Restore (user + system) | Publish (user + system) | The command line's restore; publish |
+|---|---|---|---|
+| 16 threads | 10.8 (5.0 + 11.9) | 13.1 (5.8 + 11.2) | 4.7 and 4.1; 7.7 |
+| 2 threads | 6.3 (3.3 + 5.2) | | The same |
+| **8 processes with 2 threads each** | 2.3 and 1.9 (5.0 + 7.7) | 3.9 (6.1 + 6.5) | 3.5 and 3.6; 6.8 |
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How a worker starts | A new interpreter with `-S -c` and the parent's `sys.path` | `fork` copies a host application's threads and locks, and breaks gRPC. `spawn` and `forkserver` import the main module again, and run `sys.executable`, which may be the host |
+| No usable interpreter | The share runs on threads. A worker first proves that it has the same package and file name encoding, and only then gets the token | An error |
+| Lifetime | One share of one phase, so the client holds no process between calls | A pool would save a publish one start, but needs an owner across forks and threads |
+| Division | By size, in turns. Each worker runs the threads' code, with its verification and failover | A shared queue of batches |
+| Cancellation | The end of the worker's socket, by `shutdown` or by the parent's death | A pipe: a forked copy keeps it open, and a write can raise SIGPIPE in a host that does not ignore it |
+| A worker that is killed | `ChildProcessError`; a repeat resumes | Repeating its share would leave its temporary files behind a call that succeeds |
+
+What remains serial is the parent's work: reading or scanning the tree, planning, the existence check and the workers' start. The tests imitate a host application; no real one was tried.

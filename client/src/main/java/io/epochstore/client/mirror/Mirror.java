@@ -156,7 +156,8 @@ public final class Mirror {
                 checks.awaitTasks();
             }
         }
-        if (checkedBatch.get() instanceof Batch lastBatch) {
+        Batch lastBatch = checkedBatch.get();
+        if (lastBatch != null) {
             submitBatch(lastBatch, copies);
         }
     }
