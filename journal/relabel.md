@@ -44,6 +44,11 @@ The last row is why the dry run shows the number of racks: a mistyped name moves
 At 1,000 nodes and 65,536 partitions, a forecast took 7 ms for 10 nodes among 25 racks, and 197 ms for 100 nodes among 3 racks, which moves 19,632 partitions (medians of 7, on a busy machine).
 It runs off the event loop, for each status request during a relabel.
 
+## Health during the moves
+
+A model-run review on real processes saw `health OK` 4 s after a relabel, while the older blobs of 31 of 64 partitions still had 2 copies in one rack: `SHARED_RACK` looked only at
+the current sets, which change when a move begins. It now counts the previous sets too (`RackCheckTest`).
+
 ## Tests
 
 `RelabelTest`, `NodeCommandsTest` and `ActionsDashboardTest`. The simulator's operator restarts nodes with other labels, and approves and cancels them; `APPROVED_LABELS` is its invariant.

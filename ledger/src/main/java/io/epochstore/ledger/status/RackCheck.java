@@ -44,14 +44,20 @@ final class RackCheck {
         }
         int count = 0;
         for (Assignment assignment : map.assignments()) {
-            ReplicaSet set = assignment.current();
-            int rack0 = rackIndexes[set.nodeId0()];
-            int rack1 = rackIndexes[set.nodeId1()];
-            int rack2 = rackIndexes[set.nodeId2()];
-            if (rack0 == rack1 || rack0 == rack2 || rack1 == rack2) {
-                count++;
+            boolean isShared = hasSharedRack(assignment.current(), rackIndexes);
+            // The blobs of a previous set have not all reached the current members.
+            for (ReplicaSet set : assignment.previous()) {
+                isShared |= hasSharedRack(set, rackIndexes);
             }
+            count += isShared ? 1 : 0;
         }
         return count;
+    }
+
+    private static boolean hasSharedRack(ReplicaSet set, int[] rackIndexes) {
+        int rack0 = rackIndexes[set.nodeId0()];
+        int rack1 = rackIndexes[set.nodeId1()];
+        int rack2 = rackIndexes[set.nodeId2()];
+        return rack0 == rack1 || rack0 == rack2 || rack1 == rack2;
     }
 }

@@ -37,6 +37,19 @@ class RackCheckTest {
     }
 
     @Test
+    void warnsUntilTheOlderBlobsHaveReachedTheThirdRack() {
+        CoordinatorFixture fixture = new CoordinatorFixture(6, 3);
+        fixture.runOperation(OperationType.DRAIN, "node-1", "node-4");
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+
+        fixture.submitOperation(OperationType.RESUME, false, "node-1", "node-4");
+        fixture.runSeconds(5);
+
+        assertThat(fixture.getCheck("SHARED_RACK").message())
+                .startsWith(fixture.getState().map().getPartitionCount() + " partitions");
+    }
+
+    @Test
     void warnsWhileTheThirdRackIsDrained() {
         CoordinatorFixture fixture = new CoordinatorFixture(6, 3);
         assertThat(fixture.listCheckCodes()).isEmpty();
