@@ -48,7 +48,10 @@ enum SeededDefect {
     NO_BACKFILL_FOR_MAINTENANCE(
             new SourcePatch("ledger.planner.Backfill", "lacksSecondCopy || isMaintenanceWaiting ||", ""),
             new SourcePatch("ledger.planner.Backfill", "slots.length > 0", "false")),
-    NO_BLOCKER_WITHOUT_SPACE_FOR_BACKFILL("ledger.status.StallAnalysis", "checkSubstitutes(partition);", ""),
+    NO_BLOCKER_WITHOUT_SPACE_FOR_BACKFILL(
+            "ledger.status.StallAnalysis",
+            "addPartition(Blocker.Code.NO_SPACE, partition, layout.listSubstitutesWithoutSpace(partition));",
+            ""),
     TAIL_START_ONLY_IN_MEMORY(
             new SourcePatch("node.sync.TailStarts", "!stored.equals(LogPosition.START)", "false"),
             new SourcePatch(
