@@ -49,6 +49,9 @@ Three changes supply evidence that was missing without need. A tail beside a bac
 A follower keeps its cursor and the tail's epoch when the source restarts, or when its own backfill is ordered. An empty log's tail is the whole log, whatever its epoch.
 What remains is a count that is one too low until the backfill ends or the home returns, if both peers' tails began late or without a known start. Admission is not blocked by that lag, since the probe then pulls whole logs.
 
+On 6 real nodes with backfills throttled to 256 KiB/s (one run each), an idle drain had no lag after 22 s. With writes at its start, 4 partitions lagged from 16 s on. That looked like the end of the 15 s, but all tails were complete:
+they listed blobs that the joining node lacked and that waited for the throttle, which is the older rule. A maintenance during that drain, after a peer's restart, was accepted in 0.3 s, and its substitutes never lagged.
+
 **Merged sets** did break `tailEpoch <= set.startEpoch`, for admission too. The ledger drops a previous set if a later one has the same covers, and keeps the later start. A tail that began between the two, as that of a peer which
 was being backfilled does, then counted for the writes of both (`tailThatBeganAfterAMergedSetIsNoEvidence`). `SetStarts` derives the earlier start from the node's own maps, and assumes the earliest skipped epoch for a set that it never saw.
 Giving the merged set the earlier start would be wrong: `CopyRule.includesSettledSets` takes the oldest set's start as an upper bound for the end of the settled sets. A new field of the set would help only after `upgrade commit 4`.
