@@ -70,7 +70,7 @@ final class MachineCertificate {
             throw new IllegalArgumentException("%s is not the key of %s".formatted(keyFile, certificateFile));
         }
         rpcContext = TlsContexts.createRpcServerContext(key, certificate, authorities);
-        httpsContext = TlsContexts.createHttpsContext(key, certificate);
+        httpsContext = TlsContexts.createHttpsContext(key, certificate, authorities);
         clientContext = TlsContexts.createRpcClientContext(key, certificate, authorities);
     }
 

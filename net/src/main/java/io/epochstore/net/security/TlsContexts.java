@@ -32,9 +32,14 @@ final class TlsContexts {
                 .build();
     }
 
-    /** HTTP/2 is for gRPC, whose clients offer nothing else. The server's order gives every other client HTTP/1.1. */
-    static SslContext createHttpsContext(PrivateKey key, X509Certificate certificate) throws SSLException {
+    /**
+     * HTTP/2 is for gRPC, whose clients offer nothing else. The server's order gives every other client HTTP/1.1. No client
+     * certificate is requested; {@code authorities} only keeps Netty from parsing the system's trust store at each start.
+     */
+    static SslContext createHttpsContext(PrivateKey key, X509Certificate certificate, List<X509Certificate> authorities)
+            throws SSLException {
         return setCommonOptions(SslContextBuilder.forServer(key, certificate))
+                .trustManager(authorities)
                 .applicationProtocolConfig(new ApplicationProtocolConfig(
                         ApplicationProtocolConfig.Protocol.ALPN,
                         ApplicationProtocolConfig.SelectorFailureBehavior.NO_ADVERTISE,
