@@ -37,7 +37,7 @@ final class TrainingLoad implements AutoCloseable {
 
     /** With {@link ServerTraining}'s rounds they write about 200 MB, of which the cluster keeps up to four copies. */
     static final List<Shape> SHAPES = List.of(
-            new Shape(Protocol.NATIVE, false, 1, 16_000),
+            new Shape(Protocol.NATIVE, false, 1, 10_000),
             new Shape(Protocol.NATIVE, false, 200, 400),
             new Shape(Protocol.NATIVE, true, 1, 120),
             new Shape(Protocol.FORWARDING, false, 1, 300),
