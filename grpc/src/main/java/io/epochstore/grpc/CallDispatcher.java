@@ -1,8 +1,6 @@
 package io.epochstore.grpc;
 
 import io.epochstore.net.security.Grant;
-import io.grpc.Context;
-import io.grpc.Deadline;
 import io.grpc.HandlerRegistry;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
@@ -14,7 +12,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -24,16 +21,14 @@ final class CallDispatcher extends HandlerRegistry {
     /** Not a record, since the queue's maps would hash its fields. */
     private static final class QueuedCall implements CallQueue.Call {
         private final GrpcCall<?> call;
-        private final @Nullable Deadline deadline;
 
-        QueuedCall(GrpcCall<?> call, @Nullable Deadline deadline) {
+        QueuedCall(GrpcCall<?> call) {
             this.call = call;
-            this.deadline = deadline;
         }
 
         @Override
         public long getRemainingNanos() {
-            return deadline == null ? Long.MAX_VALUE : deadline.timeRemaining(TimeUnit.NANOSECONDS);
+            return call.getRemainingNanos(Long.MAX_VALUE);
         }
 
         @Override
@@ -108,7 +103,7 @@ final class CallDispatcher extends HandlerRegistry {
         var memory = new CallMemory(config.budget());
         var call = new GrpcCall<>(
                 config.loop(), serverCall, connection.createOutput(), grant, memory, meter, statusListener);
-        var queuedCall = new QueuedCall(call, Context.current().getDeadline());
+        var queuedCall = new QueuedCall(call);
         openCalls.put(call, connection);
         Runnable detachCall = connection.attachCall(call, memory);
         scheduleSweep();

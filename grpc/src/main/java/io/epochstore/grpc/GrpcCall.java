@@ -4,11 +4,14 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.net.security.Grant;
+import io.grpc.Context;
+import io.grpc.Deadline;
 import io.grpc.Metadata;
 import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
 import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +28,7 @@ public final class GrpcCall<R> {
     private final ServerCall<?, R> call;
     private final StreamOutput output;
     private final Grant grant;
+    private final @Nullable Deadline deadline = Context.current().getDeadline();
     private final CallMemory memory;
     private final CallMeter meter;
     private final Consumer<Status.Code> statusListener;
@@ -67,6 +71,14 @@ public final class GrpcCall<R> {
 
     public boolean isEnded() {
         return isEnded;
+    }
+
+    /** Returns the time until the client's deadline, {@code defaultNanos} if it has none, or 0 once the call has ended. */
+    public long getRemainingNanos(long defaultNanos) {
+        if (isEnded) {
+            return 0;
+        }
+        return deadline == null ? defaultNanos : deadline.timeRemaining(TimeUnit.NANOSECONDS);
     }
 
     /** Has {@code listener} run when the call ends, in any way. */

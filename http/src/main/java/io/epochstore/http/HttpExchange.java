@@ -13,6 +13,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,8 @@ public final class HttpExchange {
     private static final Logger LOG = LoggerFactory.getLogger(HttpExchange.class);
     private static final byte[] NO_BYTES = new byte[0];
     private static final String RETRY_AFTER_SECONDS = "1";
+    private static final AsciiString TIMEOUT_HEADER = AsciiString.cached("Epochstore-Timeout-Ms");
+    private static final Pattern TIMEOUT_SYNTAX = Pattern.compile("0*[1-9]\\d{0,17}");
 
     private final HttpConnection connection;
     private final ServerLoop loop;
@@ -164,6 +168,24 @@ public final class HttpExchange {
 
     public long getElapsedNanos() {
         return loop.getEventLoop().ticker().nanoTime() - startNanos;
+    }
+
+    /** Returns the time until the timeout that the request states, or else {@code defaultNanos}, has passed. It is 0 once the client has disconnected. */
+    public long getRemainingNanos(long defaultNanos) {
+        return isComplete ? 0 : getTimeoutNanos(defaultNanos) - getElapsedNanos();
+    }
+
+    /** Throws {@link HttpException} if the request's timeout is malformed. */
+    long getTimeoutNanos(long defaultNanos) {
+        String text = findHeader(TIMEOUT_HEADER);
+        if (text == null) {
+            return defaultNanos;
+        }
+        if (!TIMEOUT_SYNTAX.matcher(text).matches()) {
+            throw HttpException.createInvalidRequest(
+                    "invalid %s '%.80s', expected a positive integer".formatted(TIMEOUT_HEADER, text));
+        }
+        return TimeUnit.MILLISECONDS.toNanos(Long.parseLong(text));
     }
 
     /** Returns the request body of a route that is not streaming. */

@@ -1,16 +1,9 @@
 package io.epochstore.http;
 
 import io.epochstore.core.admission.MemoryBudget;
-import io.netty.util.AsciiString;
-import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** An exchange as its loop's {@link RequestQueue} sees it. */
 final class PendingRequest implements RequestQueue.Entry {
-    private static final AsciiString TIMEOUT_HEADER = AsciiString.cached("Epochstore-Timeout-Ms");
-    private static final Pattern TIMEOUT_SYNTAX = Pattern.compile("0*[1-9]\\d{0,17}");
-
     private final HttpConnection connection;
     private final HttpExchange exchange;
     private final HttpHandler handler;
@@ -25,7 +18,8 @@ final class PendingRequest implements RequestQueue.Entry {
         this.exchange = exchange;
         this.handler = handler;
         arrivalNanos = exchange.getStartNanos();
-        deadlineNanos = arrivalNanos + parseTimeoutNanos(exchange.findHeader(TIMEOUT_HEADER));
+        deadlineNanos = arrivalNanos
+                + Math.min(RequestQueue.MAX_WAIT_NANOS, exchange.getTimeoutNanos(RequestQueue.MAX_WAIT_NANOS));
     }
 
     @Override
@@ -55,16 +49,5 @@ final class PendingRequest implements RequestQueue.Entry {
     @Override
     public void refuse(HttpException refusal) {
         exchange.sendFailure(refusal);
-    }
-
-    private static long parseTimeoutNanos(@Nullable String text) {
-        if (text == null) {
-            return RequestQueue.MAX_WAIT_NANOS;
-        }
-        if (!TIMEOUT_SYNTAX.matcher(text).matches()) {
-            throw HttpException.createInvalidRequest(
-                    "invalid %s '%.80s', expected a positive integer".formatted(TIMEOUT_HEADER, text));
-        }
-        return Math.min(RequestQueue.MAX_WAIT_NANOS, TimeUnit.MILLISECONDS.toNanos(Long.parseLong(text)));
     }
 }

@@ -16,6 +16,7 @@ import io.epochstore.reapi.proto.ActionResult;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class ActionCache {
     /** A result is parsed in memory. This holds about 25,000 outputs. */
     public static final int MAX_VALUE_BYTES = 4 << 20;
+
+    /** The timeout of a caller that states none. It is Bazel's default. */
+    public static final long DEFAULT_CALLER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(60);
 
     /** An output that is still undecided then counts as missing, unless {@link OutputVerifier} extends the check. Its proof may need a node that has failed. */
     static final long CHECK_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
@@ -54,11 +58,13 @@ public final class ActionCache {
     public void getResult(
             String instanceName,
             Digest actionDigest,
+            LongSupplier remainingNanos,
             Consumer<@Nullable ActionResult> onResult,
             Consumer<Failed> onFailure) {
         getValue(
                 instanceName,
                 actionDigest,
+                remainingNanos,
                 value -> onResult.accept(value == null ? null : parseResult(value)),
                 onFailure);
     }
@@ -67,17 +73,22 @@ public final class ActionCache {
      * As {@link #getResult}, but passes the bytes as they were written. Bytes that are not a result refer to no outputs, and
      * so are a hit: ccache stores its own format here with {@code layout=bazel}.
      *
+     * @param remainingNanos returns the time until the caller's timeout, or 0 once it has disconnected. It bounds the verification of large outputs
      * @param onFailure called instead if the namespace is unknown
      */
     public void getValue(
-            String instanceName, Digest actionDigest, Consumer<byte @Nullable []> onValue, Consumer<Failed> onFailure) {
+            String instanceName,
+            Digest actionDigest,
+            LongSupplier remainingNanos,
+            Consumer<byte @Nullable []> onValue,
+            Consumer<Failed> onFailure) {
         blobs.resolveNamespace(
                 namespaceId -> entries.lookUpEntry(
                         EntryKeys.computeActionKey(namespaceId, instanceName, actionDigest), reader -> {
                             if (reader == null) {
                                 onValue.accept(null);
                             } else {
-                                new ResultRead(namespaceId, onValue).start(reader);
+                                new ResultRead(namespaceId, remainingNanos, onValue).start(reader);
                             }
                         }),
                 onFailure);
@@ -152,13 +163,15 @@ public final class ActionCache {
     /** Reads a value and checks its outputs. Without memory for that, or after the timeout, it is a miss. */
     private final class ResultRead {
         private final long namespaceId;
+        private final LongSupplier remainingNanos;
         private final Consumer<byte @Nullable []> callback;
         private final MemoryAccount account = blobs.getBudget().openAccount(Priority.INTERACTIVE);
         private EventLoop.Timer timer = () -> {};
         private boolean isAnswered;
 
-        ResultRead(long namespaceId, Consumer<byte @Nullable []> callback) {
+        ResultRead(long namespaceId, LongSupplier remainingNanos, Consumer<byte @Nullable []> callback) {
             this.namespaceId = namespaceId;
+            this.remainingNanos = remainingNanos;
             this.callback = callback;
         }
 
@@ -194,6 +207,7 @@ public final class ActionCache {
                     blobs,
                     verifier,
                     createScope(namespaceId),
+                    remainingNanos,
                     account,
                     isSaved -> finish(isSaved ? value : null));
             scheduleTimeout(check, CHECK_TIMEOUT_NANOS);

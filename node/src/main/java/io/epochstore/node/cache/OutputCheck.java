@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Decides whether every blob to which an action result refers is saved, also those inside its output directories. */
 final class OutputCheck {
@@ -32,6 +33,7 @@ final class OutputCheck {
     private final OutputVerifier verifier;
     private final OutputVerifier.Scope scope;
     private final long deadlineNanos;
+    private final LongSupplier remainingNanos;
     private final MemoryAccount account;
     private final Consumer<Boolean> callback;
     private final List<Blob> outputs = new ArrayList<>();
@@ -47,12 +49,14 @@ final class OutputCheck {
             BlobService blobs,
             OutputVerifier verifier,
             OutputVerifier.Scope scope,
+            LongSupplier remainingNanos,
             MemoryAccount account,
             Consumer<Boolean> callback) {
         this.loop = loop;
         this.blobs = blobs;
         this.verifier = verifier;
         this.scope = scope;
+        this.remainingNanos = remainingNanos;
         deadlineNanos = loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS;
         this.account = account;
         this.callback = callback;
@@ -87,7 +91,7 @@ final class OutputCheck {
         if (hasFailed) {
             callback.accept(false);
         } else {
-            isVerificationExpired = verifier.verifyOutputs(scope, outputs, deadlineNanos, callback);
+            isVerificationExpired = verifier.verifyOutputs(scope, outputs, deadlineNanos, remainingNanos, callback);
         }
     }
 

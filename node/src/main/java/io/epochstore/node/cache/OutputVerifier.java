@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Has the replicas verify the outputs of action results, and bounds the reads that this causes. Confined to the loop. See {@code
@@ -42,8 +43,11 @@ final class OutputVerifier {
     /** A longer queue is a surge, in which no check is extended. */
     private static final int MAX_EXTENDED_QUEUE_LENGTH = 6;
 
-    /** Keeps a lookup within Bazel's default timeout of 60 s. */
-    private static final long MAX_EXTENSION_NANOS = TimeUnit.SECONDS.toNanos(47);
+    /** Outside a surge, 16 large outputs share a slice, so that their replicas and disks read them in parallel. */
+    private static final long MAX_PARALLEL_CHARGE_BYTES = SLICE_BYTES / 16;
+
+    /** A check ends when this fraction of its caller's timeout remains, so that the miss arrives in time. */
+    private static final int TIMEOUT_MARGIN_DIVISOR = 6;
 
     private static final long EXTENSION_NANOS_PER_SLICE = TimeUnit.SECONDS.toNanos(1);
 
@@ -65,12 +69,19 @@ final class OutputVerifier {
         final Scope scope;
         final Iterator<Blob> remainingOutputs;
         final long deadlineNanos;
+        final LongSupplier remainingNanos;
         final Consumer<Boolean> callback;
 
         /** Added to {@link #deadlineNanos}. */
         long extensionNanos;
 
-        Check(Scope scope, Iterator<Blob> remainingOutputs, long deadlineNanos, Consumer<Boolean> callback) {
+        Check(
+                Scope scope,
+                Iterator<Blob> remainingOutputs,
+                long deadlineNanos,
+                LongSupplier remainingNanos,
+                Consumer<Boolean> callback) {
+            this.remainingNanos = remainingNanos;
             this.scope = scope;
             this.remainingOutputs = remainingOutputs;
             this.deadlineNanos = deadlineNanos;
@@ -92,20 +103,29 @@ final class OutputVerifier {
     /**
      * Tells {@code callback} whether all {@code outputs}, which may repeat, are saved. Returns whether the check has expired, after which it starts no reads.
      * That is at {@code deadlineNanos}, or later for a large check outside a surge.
+     *
+     * @param remainingNanos returns the time until the caller's own timeout, or 0 once it has disconnected
      */
     BooleanSupplier verifyOutputs(
-            Scope scope, Collection<Blob> outputs, long deadlineNanos, Consumer<Boolean> callback) {
+            Scope scope,
+            Collection<Blob> outputs,
+            long deadlineNanos,
+            LongSupplier remainingNanos,
+            Consumer<Boolean> callback) {
         double sliceCount = outputs.stream()
                         .filter(output -> needsVerification(scope, output))
                         .mapToDouble(output -> Math.max(output.size(), MIN_CHARGE_BYTES))
                         .sum()
                 / SLICE_BYTES;
-        var check = new Check(scope, outputs.iterator(), deadlineNanos, callback);
+        var check = new Check(scope, outputs.iterator(), deadlineNanos, remainingNanos, callback);
         if (sliceCount <= 1) {
             verifyNextSlice(check, callback);
             return () -> isExpired(check);
         }
-        check.extensionNanos = MAX_EXTENSION_NANOS;
+        long timeoutNanos = remainingNanos.getAsLong();
+        check.extensionNanos = Math.max(
+                0,
+                timeoutNanos - timeoutNanos / TIMEOUT_MARGIN_DIVISOR - Math.max(0, deadlineNanos - loop.readNanos()));
         queuedChecks.addLast(new QueuedCheck(check, loop.readNanos(), (long) (sliceCount * EXTENSION_NANOS_PER_SLICE)));
         if (queuedChecks.size() > MAX_EXTENDED_QUEUE_LENGTH) {
             // A surge must leave no backlog, so these extensions do not return when the queue shrinks.
@@ -148,7 +168,10 @@ final class OutputVerifier {
             if (!needsVerification(check.scope, output)) {
                 verifiedDigests.add(output.digest());
             } else if (slice.add(output)) {
-                byteCount += getChargeBytes(output);
+                byteCount += Math.clamp(
+                        output.size(),
+                        MIN_CHARGE_BYTES,
+                        check.extensionNanos > 0 ? MAX_PARALLEL_CHARGE_BYTES : SLICE_BYTES);
             }
         }
         boolean isComplete = slice.isEmpty() && verifiedDigests.isEmpty();
@@ -196,10 +219,7 @@ final class OutputVerifier {
     }
 
     private boolean isExpired(Check check) {
-        return loop.readNanos() - check.deadlineNanos >= check.extensionNanos;
-    }
-
-    private static long getChargeBytes(Blob output) {
-        return Math.clamp(output.size(), MIN_CHARGE_BYTES, 2 * SLICE_BYTES);
+        return loop.readNanos() - check.deadlineNanos
+                >= (check.remainingNanos.getAsLong() > 0 ? check.extensionNanos : 0);
     }
 }

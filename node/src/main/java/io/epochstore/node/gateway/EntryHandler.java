@@ -86,6 +86,7 @@ record EntryHandler(EntryClient entries, ActionCache actions, MemoryBudget budge
                 .getValue(
                         "",
                         ApiErrors.parseDigest(exchange.getPathParameter("digest")),
+                        () -> exchange.getRemainingNanos(ActionCache.DEFAULT_CALLER_TIMEOUT_NANOS),
                         value -> {
                             if (value == null) {
                                 sendMiss(exchange);

@@ -18,6 +18,7 @@ record ActionCacheHandler(ActionCache cache) {
                 .getResult(
                         instance.suffix(),
                         actionDigest,
+                        () -> call.getRemainingNanos(ActionCache.DEFAULT_CALLER_TIMEOUT_NANOS),
                         result -> {
                             if (result == null) {
                                 call.sendStatus(Status.NOT_FOUND.withDescription(

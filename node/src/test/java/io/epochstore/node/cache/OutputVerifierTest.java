@@ -28,6 +28,7 @@ class OutputVerifierTest {
     private final List<Boolean> results = new ArrayList<>();
     private long queueEndNanos = loop.readNanos();
     private long namespaceId;
+    private long remainingNanos = ActionCache.DEFAULT_CALLER_TIMEOUT_NANOS;
     private boolean areCopiesIntact = true;
     private boolean areCopiesIndexed = true;
 
@@ -126,6 +127,44 @@ class OutputVerifierTest {
         assertThat(results).containsExactly(false);
     }
 
+    @Test
+    void extensionFollowsTheTimeoutOfTheCaller() {
+        remainingNanos = TimeUnit.SECONDS.toNanos(150);
+        startCheck(0, 200_000);
+
+        scheduler.runFor(Duration.ofSeconds(101));
+        assertThat(results).containsExactly(true);
+    }
+
+    @Test
+    void extensionEndsWhenTheCallerDisconnects() {
+        startCheck(0, 20_000);
+        scheduler.runFor(Duration.ofSeconds(4));
+        remainingNanos = 0;
+
+        scheduler.runFor(Duration.ofSeconds(1));
+        assertThat(results).containsExactly(false);
+    }
+
+    @Test
+    void largeOutputsAreVerifiedInParallel() {
+        long size = 64 << 20;
+        var scope = new OutputVerifier.Scope(
+                namespaceId,
+                (digests, callback) -> loop.schedule(
+                        TimeUnit.SECONDS.toNanos(1),
+                        () -> callback.accept(digests.stream().collect(Collectors.toMap(digest -> digest, _ -> size)))),
+                (_, callback) -> callback.accept(true));
+        List<Blob> outputs = createOutputs(0, 64).stream()
+                .map(output -> new Blob(output.digest(), size))
+                .toList();
+        verifier.verifyOutputs(
+                scope, outputs, loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS, () -> remainingNanos, results::add);
+
+        scheduler.runFor(Duration.ofSeconds(5));
+        assertThat(results).containsExactly(true);
+    }
+
     private OutputVerifier.Scope createScope() {
         return new OutputVerifier.Scope(
                 namespaceId,
@@ -138,6 +177,7 @@ class OutputVerifierTest {
                 createScope(),
                 createOutputs(actionIndex, outputCount),
                 loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS,
+                () -> remainingNanos,
                 results::add);
     }
 
@@ -148,6 +188,7 @@ class OutputVerifierTest {
                 createScope(),
                 createOutputs(actionIndex, outputCount),
                 deadlineNanos,
+                () -> remainingNanos,
                 isSaved -> results.add(isSaved && loop.readNanos() - deadlineNanos < 0));
     }
 
