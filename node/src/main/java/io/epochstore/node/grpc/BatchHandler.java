@@ -46,7 +46,7 @@ record BatchHandler(BlobService service, CheckQueue checks) {
         List<BlobId> blobs =
                 request.getBlobDigestsList().stream().map(BlobId::parse).toList();
         Runnable releaseMemory = call.retainMemory();
-        checks.addCheck(blobs.size(), releaseSlot -> {
+        checks.addCheck(blobs.size(), call::isEnded, releaseSlot -> {
             Runnable onEnd = () -> {
                 releaseSlot.run();
                 releaseMemory.run();

@@ -6,6 +6,7 @@ import io.epochstore.testkit.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class CheckQueueTest {
@@ -22,7 +23,7 @@ class CheckQueueTest {
         scheduler.runFor(Duration.ofMillis(1));
         assertThat(endActions).hasSize(CheckQueue.SLOT_COUNT + 1);
 
-        queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS, endActions::add);
+        queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS, () -> false, endActions::add);
         assertThat(endActions).hasSize(CheckQueue.SLOT_COUNT + 2);
     }
 
@@ -37,9 +38,27 @@ class CheckQueueTest {
         assertThat(endActions).hasSize(2 * CheckQueue.SLOT_COUNT);
     }
 
+    @Test
+    void overloadStartsTheNewestCheckAndReleasesCancelledOnes() {
+        List<String> startedNames = new ArrayList<>();
+        var isCancelled = new AtomicBoolean();
+        int digestCount = CheckQueue.MAX_UNQUEUED_DIGESTS + 1;
+        addLargeChecks(CheckQueue.SLOT_COUNT);
+        queue.addCheck(digestCount, isCancelled::get, _ -> startedNames.add("cancelled"));
+        queue.addCheck(digestCount, () -> false, _ -> startedNames.add("old"));
+        scheduler.runFor(Duration.ofNanos(CheckQueue.MAX_ORDERED_WAIT_NANOS).plusMillis(1));
+        queue.addCheck(digestCount, () -> false, _ -> startedNames.add("new"));
+        isCancelled.set(true);
+
+        endActions.getFirst().run();
+        scheduler.runFor(Duration.ofMillis(1));
+
+        assertThat(startedNames).containsExactly("cancelled", "new");
+    }
+
     private void addLargeChecks(int checkCount) {
         for (int index = 0; index < checkCount; index++) {
-            queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS + 1, endActions::add);
+            queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS + 1, () -> false, endActions::add);
         }
     }
 }
