@@ -33,6 +33,7 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <grpc.version>1.85.1</grpc.version>
     <!-- Less inlining saves a third of a test's CPU time, half of which is compilation. See journal/test-runner.md. -->
     <test.jvm.options>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx2g -XX:FreqInlineSize=50 -XX:InlineSmallCode=500</test.jvm.options>
   </properties>

@@ -7,11 +7,8 @@
     <version>0.4.0</version>
   </parent>
   <artifactId>epochstore-grpc</artifactId>
-  <description>grpc-java on a node's own event loops, with tokens, admission and memory limits.</description>
+  <description>A gRPC server on a node's own event loops, with tokens, admission and memory limits.</description>
 
-  <properties>
-    <grpc.version>1.85.1</grpc.version>
-  </properties>
 
   <dependencies>
     <dependency>
@@ -25,9 +22,19 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http2</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.grpc</groupId>
+      <artifactId>grpc-api</artifactId>
+      <version>${grpc.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.grpc</groupId>
       <artifactId>grpc-netty</artifactId>
       <version>${grpc.version}</version>
+      <scope>test</scope>
     </dependency>
     <!-- The marshaller. Unlike grpc-protobuf, it does not depend on Google's common schemas. -->
     <dependency>

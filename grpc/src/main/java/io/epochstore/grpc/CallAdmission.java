@@ -5,7 +5,6 @@ import io.epochstore.net.security.AuthorizationHeader;
 import io.epochstore.net.security.Authorizer;
 import io.epochstore.net.security.Grant;
 import io.epochstore.net.security.Role;
-import io.grpc.Metadata;
 import io.grpc.Status;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,6 @@ final class CallAdmission {
     static final Status DELAYED =
             Status.UNAVAILABLE.withDescription("OVERLOADED: the server has too much queueing delay; retry");
 
-    private static final Metadata.Key<String> AUTHORIZATION =
-            Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
-
     private final MemoryBudget budget;
     private final @Nullable Authorizer authorizer;
 
@@ -29,26 +25,29 @@ final class CallAdmission {
         this.authorizer = authorizer;
     }
 
-    Grant getGrant(Metadata headers) {
-        if (authorizer == null) {
-            return Grant.ALL;
-        }
-        String token = AuthorizationHeader.findToken(headers.get(AUTHORIZATION));
-        return token == null ? Grant.NONE : authorizer.getGrant(token);
-    }
-
-    /** Returns why a call that needs {@code role} is refused, or null if it may enter the {@link CallQueue}. */
-    @Nullable
-    Status findRefusal(Metadata headers, Grant grant, Role role) {
-        if (grant.roles().isEmpty()) {
-            return Status.UNAUTHENTICATED.withDescription(
-                    AuthorizationHeader.findToken(headers.get(AUTHORIZATION)) == null
-                            ? "expected the header 'authorization: Bearer TOKEN'"
-                            : "the token is not valid");
+    /** Returns the grant of a call that may enter the {@link CallQueue}, or throws {@link io.grpc.StatusRuntimeException}. */
+    Grant admitCall(@Nullable String authorization, Role role) {
+        Grant grant = Grant.ALL;
+        if (authorizer != null) {
+            String token = AuthorizationHeader.findToken(authorization);
+            grant = token == null ? Grant.NONE : authorizer.getGrant(token);
+            if (grant.roles().isEmpty()) {
+                throw Status.UNAUTHENTICATED
+                        .withDescription(
+                                token == null
+                                        ? "expected the header 'authorization: Bearer TOKEN'"
+                                        : "the token is not valid")
+                        .asRuntimeException();
+            }
         }
         if (!grant.roles().contains(role)) {
-            return Status.PERMISSION_DENIED.withDescription("the token lacks the role " + role.getKey());
+            throw Status.PERMISSION_DENIED
+                    .withDescription("the token lacks the role " + role.getKey())
+                    .asRuntimeException();
         }
-        return budget.isOvercommitted() ? OUT_OF_MEMORY : null;
+        if (budget.isOvercommitted()) {
+            throw OUT_OF_MEMORY.asRuntimeException();
+        }
+        return grant;
     }
 }

@@ -1,29 +1,44 @@
 package io.epochstore.grpc;
 
+import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.net.security.Grant;
-import io.grpc.HandlerRegistry;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
-import io.grpc.ServerMethodDefinition;
 import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http2.Http2Headers;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Starts the calls of one loop, and enforces their timeouts. Confined to the loop, once it is created. */
-final class CallDispatcher extends HandlerRegistry {
-    /** Not a record, since the queue's maps would hash its fields. */
-    private static final class QueuedCall implements CallQueue.Call {
-        private final GrpcCall<?> call;
+/** Starts the calls of one loop, and enforces their timeouts. Confined to the loop once it is created, unless a method states otherwise. */
+final class CallDispatcher {
+    private record Method<Q, R>(GrpcRoute<Q, R> route, RequestParser<Q> parser, String name) {
+        Method(GrpcRoute<Q, R> route) {
+            this(
+                    route,
+                    new RequestParser<>(route.method()),
+                    String.valueOf(route.method().getBareMethodName()));
+        }
+    }
 
-        QueuedCall(GrpcCall<?> call) {
+    /** A call that has not started. It is not a record, since the queue's maps would hash its fields. */
+    private static final class PendingCall<Q, R> implements CallQueue.Call {
+        private final Method<Q, R> method;
+        private final GrpcCall<R> call;
+        private final CallMemory memory;
+
+        PendingCall(Method<Q, R> method, GrpcCall<R> call, CallMemory memory) {
+            this.method = method;
             this.call = call;
+            this.memory = memory;
         }
 
         @Override
@@ -33,7 +48,8 @@ final class CallDispatcher extends HandlerRegistry {
 
         @Override
         public void start() {
-            call.runGuarded(call::startReceiving);
+            call.runGuarded(() -> call.startReceiving(method.parser()
+                    .createListener(method.route().listenerFactory().apply(call), memory)));
         }
 
         @Override
@@ -42,79 +58,110 @@ final class CallDispatcher extends HandlerRegistry {
         }
     }
 
-    private static final Metadata.Key<String> USER_AGENT =
-            Metadata.Key.of("user-agent", Metadata.ASCII_STRING_MARSHALLER);
     private static final long MAX_SWEEP_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
     private final GrpcServer.Config config;
+    private final List<CallDispatcher> bulkDispatchers;
     private final CallAdmission admission;
     private final CallQueue queue;
-    private final Map<String, ServerMethodDefinition<?, ?>> methodsByName;
-    private final Map<GrpcCall<?>, GrpcConnection> openCalls = new HashMap<>();
-    private @Nullable GrpcConnection currentConnection;
+    private final Map<String, Method<?, ?>> methodsByPath;
+    private final Set<GrpcCall<?>> openCalls = new HashSet<>();
+
+    /** Includes the calls that are moving here. */
+    private final AtomicInteger callCount = new AtomicInteger();
+
     private boolean isSweepScheduled;
 
-    CallDispatcher(GrpcServer.Config config, List<GrpcRoute<?, ?>> routes) {
+    /** {@code bulkDispatchers} have the same methods. */
+    CallDispatcher(GrpcServer.Config config, List<GrpcRoute<?, ?>> routes, List<CallDispatcher> bulkDispatchers) {
         this.config = config;
+        this.bulkDispatchers = bulkDispatchers;
         admission = new CallAdmission(config.budget(), config.authorizer());
         queue = new CallQueue(config.loop());
-        methodsByName = routes.stream()
-                .collect(Collectors.toMap(route -> route.method().getFullMethodName(), this::defineMethod));
+        methodsByPath = routes.stream()
+                .collect(Collectors.toMap(
+                        route -> "/" + route.method().getFullMethodName(), route -> new Method<>(route)));
     }
 
-    @Override
-    public @Nullable ServerMethodDefinition<?, ?> lookupMethod(String methodName, @Nullable String authority) {
-        return methodsByName.get(methodName);
+    EventLoop getLoop() {
+        return config.loop();
     }
 
-    /** Names the connection of the next call. grpc-java does not expose it, but starts a call while it reads the headers. */
-    void setCurrentConnection(GrpcConnection connection) {
-        currentConnection = connection;
-    }
-
-    private <Q, R> ServerMethodDefinition<byte[], R> defineMethod(GrpcRoute<Q, R> route) {
-        var parser = new RequestParser<>(route.method());
-        return ServerMethodDefinition.create(
-                route.method().toBuilder(
-                                RequestParser.BYTES_MARSHALLER, route.method().getResponseMarshaller())
-                        .build(),
-                (call, headers) -> startCall(route, parser, call, headers));
-    }
-
-    private <Q, R> ServerCall.Listener<byte[]> startCall(
-            GrpcRoute<Q, R> route, RequestParser<Q> parser, ServerCall<byte[], R> serverCall, Metadata headers) {
-        String methodName = String.valueOf(route.method().getBareMethodName());
-        GrpcConnection connection = Objects.requireNonNull(currentConnection);
-        currentConnection = null;
-        var meter = new CallMeter(
-                config.trafficListener(),
-                connection.identifyClient(Objects.requireNonNullElse(headers.get(USER_AGENT), "")));
-        Consumer<Status.Code> statusListener = code -> {
-            meter.recordEnd();
-            config.statusListener().accept(methodName, code.name());
-        };
-        Grant grant = admission.getGrant(headers);
-        Status refusal = connection.isOpen() ? admission.findRefusal(headers, grant, route.role()) : Status.CANCELLED;
-        if (refusal != null) {
-            statusListener.accept(refusal.getCode());
-            serverCall.close(refusal, new Metadata());
-            return new ServerCall.Listener<>() {};
+    /** Returns OK if {@code stream} now has a call, and otherwise why it is refused. */
+    Status startCall(ServerStream stream, Http2Headers headers) {
+        String path = String.valueOf(headers.path());
+        Method<?, ?> method = methodsByPath.get(path);
+        if (method == null) {
+            return Status.UNIMPLEMENTED.withDescription("unknown method '%.200s'".formatted(path));
         }
-        var memory = new CallMemory(config.budget());
-        var call = new GrpcCall<>(
-                config.loop(), serverCall, connection.createOutput(), grant, memory, meter, statusListener);
-        var queuedCall = new QueuedCall(call);
-        openCalls.put(call, connection);
-        Runnable detachCall = connection.attachCall(call, memory);
+        String userAgent = Objects.requireNonNullElse(GrpcHeaders.findValue(headers, HttpHeaderNames.USER_AGENT), "");
+        var meter =
+                new CallMeter(config.trafficListener(), stream.getConnection().identifyClient(userAgent));
+        GrpcCall.Context context;
+        try {
+            Grant grant = admission.admitCall(
+                    GrpcHeaders.findValue(headers, HttpHeaderNames.AUTHORIZATION),
+                    method.route().role());
+            GrpcHeaders.checkEncoding(headers);
+            context = new GrpcCall.Context(
+                    path,
+                    stream,
+                    new CallInput(),
+                    grant,
+                    meter,
+                    config.loop().readNanos(),
+                    GrpcHeaders.parseTimeoutNanos(headers));
+        } catch (StatusRuntimeException e) {
+            recordEnd(method.name(), meter, e.getStatus().getCode());
+            return e.getStatus();
+        }
+        callCount.incrementAndGet();
+        CallQueue.Call pendingCall = createCall(method, context);
+        stream.setCloseListener(() -> queue.removeCall(pendingCall));
+        queue.addCall(stream.getConnection(), pendingCall);
+        return Status.OK;
+    }
+
+    /** Returns the bulk loop's dispatcher with the fewest calls, or null if this loop has to serve large calls itself. */
+    @Nullable
+    CallDispatcher findBulkDispatcher() {
+        return bulkDispatchers.isEmpty()
+                ? null
+                : Collections.min(bulkDispatchers, Comparator.comparingInt(dispatcher -> dispatcher.callCount.get()));
+    }
+
+    /** Starts a call again on this loop. Called on its connection's loop, in whose queue it keeps its slot. */
+    void adoptCall(GrpcCall.Context context) {
+        callCount.incrementAndGet();
+        context.stream().setCallLoop(config.loop());
+        config.loop().execute(() -> {
+            PendingCall<?, ?> pendingCall =
+                    createCall(Objects.requireNonNull(methodsByPath.get(context.path())), context);
+            if (config.budget().isOvercommitted()) {
+                pendingCall.call.sendStatus(CallAdmission.OUT_OF_MEMORY);
+            } else {
+                pendingCall.start();
+            }
+        });
+    }
+
+    void recordEnd(String methodName, CallMeter meter, Status.Code code) {
+        meter.recordEnd();
+        config.statusListener().accept(methodName, code.name());
+    }
+
+    void removeCall(GrpcCall<?> call) {
+        openCalls.remove(call);
+        callCount.decrementAndGet();
+    }
+
+    private <Q, R> PendingCall<Q, R> createCall(Method<Q, R> method, GrpcCall.Context context) {
+        var memory = new CallMemory(config.budget(), !bulkDispatchers.isEmpty());
+        var call = new GrpcCall<R>(this, context, memory, method.name());
+        context.stream().setCall(call);
+        openCalls.add(call);
         scheduleSweep();
-        ServerCall.Listener<byte[]> listener =
-                call.createListener(parser, route.listenerFactory().apply(call), () -> {
-                    detachCall.run();
-                    openCalls.remove(call);
-                    queue.removeCall(queuedCall);
-                });
-        queue.addCall(connection, queuedCall);
-        return listener;
+        return new PendingCall<>(method, call, memory);
     }
 
     private void scheduleSweep() {
@@ -131,12 +178,10 @@ final class CallDispatcher extends HandlerRegistry {
         scheduleSweep();
         Duration shortTimeout = Collections.min(List.of(config.timeout(), GrpcLimits.SHORT_TIMEOUT));
         boolean isOvercommitted = config.budget().isOvercommitted();
-        Map.copyOf(openCalls).forEach((call, connection) -> {
+        for (GrpcCall<?> call : List.copyOf(openCalls)) {
             boolean blocksOthers =
                     isOvercommitted || (config.budget().hasBulkWaiters() && call.holdsBulkMemoryForInput());
-            if (call.checkTimeout(blocksOthers ? shortTimeout : config.timeout())) {
-                connection.close();
-            }
-        });
+            call.checkTimeout(blocksOthers ? shortTimeout : config.timeout());
+        }
     }
 }

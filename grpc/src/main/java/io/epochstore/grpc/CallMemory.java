@@ -4,57 +4,39 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.MemoryBudget;
 import io.epochstore.core.admission.Priority;
-import java.util.ArrayDeque;
-import java.util.Deque;
 
 /** What one call holds of its loop's budget. It is released when the transport and all work of the call have ended. */
 final class CallMemory {
     /** Covers the objects of an HTTP/2 stream and its call. */
-    private static final int CALL_BYTES = 4 << 10;
-
-    /** A message's compression flag and length. */
-    private static final int MESSAGE_PREFIX_BYTES = 5;
-
-    private record Frame(long endOffset, int memoryBytes) {}
+    private static final int CALL_BYTES = 2 << 10;
 
     /** Memory that the client fills, and for which it therefore cannot wait. */
     private final MemoryAccount inputAccount;
 
     private final MemoryAccount workAccount;
-    private final Deque<Frame> frames = new ArrayDeque<>(2);
-    private long receivedOffset;
-    private long deliveredOffset;
-    private long headerBytes;
-    private long frameBytes;
-    private long windowBytes;
+    private final boolean sharesSmallRequestLoop;
+    private long inputBytes;
     private long messageBytes;
+    private long unwrittenBytes;
     private int referenceCount = 1;
 
-    CallMemory(MemoryBudget budget) {
+    /** On a loop that {@code sharesSmallRequestLoop}, large input leaves a part of the budget to small requests. */
+    CallMemory(MemoryBudget budget, boolean sharesSmallRequestLoop) {
+        this.sharesSmallRequestLoop = sharesSmallRequestLoop;
         inputAccount = budget.openAccount(Priority.INTERACTIVE);
         workAccount = budget.openAccount(Priority.INTERACTIVE);
         inputAccount.charge(CALL_BYTES);
     }
 
-    void addHeaderBytes(int byteCount) {
-        headerBytes += byteCount;
-        updateInputAccount();
-    }
-
-    /** Counts a frame that the transport holds until its data is delivered, and returns whether it is within the call's share. */
-    boolean addFrame(int dataBytes, int memoryBytes) {
-        receivedOffset += dataBytes;
-        frames.addLast(new Frame(receivedOffset, memoryBytes));
-        frameBytes += memoryBytes;
+    /** Counts {@link CallInput#getMemoryBytes}, and returns whether it is within the call's share. */
+    boolean setInputBytes(long byteCount) {
+        inputBytes = byteCount;
         return updateInputAccount();
     }
 
-    /** Counts a message instead of the frames that it has used up. */
-    void deliverMessage(int byteCount) {
-        deliveredOffset += MESSAGE_PREFIX_BYTES + byteCount;
-        while (!frames.isEmpty() && frames.getFirst().endOffset() <= deliveredOffset) {
-            frameBytes -= frames.removeFirst().memoryBytes();
-        }
+    /** Counts a delivered message, whose memory has been part of the input. */
+    void deliverMessage(int byteCount, long remainingInputBytes) {
+        inputBytes = remainingInputBytes;
         addMessageBytes(byteCount);
     }
 
@@ -69,10 +51,17 @@ final class CallMemory {
         updateInputAccount();
     }
 
-    /** Reserves {@code byteCount} for frames that have yet to arrive, and returns whether that is within the call's share. */
-    boolean tryReserveInput(long byteCount) {
-        windowBytes = byteCount;
-        return updateInputAccount();
+    /** Counts an encoded response, unless the call has reserved memory for its responses. */
+    void addResponse(int byteCount) {
+        if (workAccount.getUsedBytes() == 0) {
+            unwrittenBytes += byteCount;
+            updateInputAccount();
+        }
+    }
+
+    void releaseResponses() {
+        unwrittenBytes = 0;
+        updateInputAccount();
     }
 
     MemoryAccount.Waiter reserveWork(long byteCount, Runnable onReserved) {
@@ -110,11 +99,10 @@ final class CallMemory {
     }
 
     private boolean updateInputAccount() {
-        long addedBytes = CALL_BYTES
-                + headerBytes
-                + Math.max(windowBytes, frameBytes)
-                + messageBytes
-                - inputAccount.getUsedBytes();
+        if (sharesSmallRequestLoop && inputBytes > Limits.MAX_INLINE_BYTES) {
+            inputAccount.setPriority(Priority.BULK);
+        }
+        long addedBytes = CALL_BYTES + inputBytes + messageBytes + unwrittenBytes - inputAccount.getUsedBytes();
         if (addedBytes <= 0) {
             inputAccount.release(-addedBytes);
             return true;

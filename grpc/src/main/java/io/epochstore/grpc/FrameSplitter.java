@@ -1,126 +1,89 @@
 package io.epochstore.grpc;
 
+import static io.netty.handler.codec.http2.Http2CodecUtil.FRAME_HEADER_LENGTH;
+
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import io.netty.handler.codec.http2.Http2Error;
+import io.netty.handler.codec.http2.Http2Exception;
+import io.netty.handler.codec.http2.Http2Flags;
+import io.netty.handler.codec.http2.Http2FrameTypes;
 import io.netty.util.ReferenceCountUtil;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Gives grpc-java each HTTP/2 frame in a buffer of its own, and reports each DATA frame to its call. grpc-java keeps a frame's buffer
- * until its message is delivered, so one byte could otherwise pin a whole receive buffer, unseen by the budget.
- */
-@SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
-final class FrameSplitter extends ChannelInboundHandlerAdapter {
-    /** Called before grpc-java gets the frame. */
-    interface DataListener {
-        void recordFrame(int dataBytes, int memoryBytes);
-    }
+/** Divides a connection's input into whole HTTP/2 frames. It copies only a frame that spans two reads, and retains no receive buffer. */
+final class FrameSplitter {
+    private static final byte[] PREFACE = ByteBufUtil.getBytes(Http2CodecUtil.connectionPrefaceBuf());
 
-    /** The objects with which Netty and grpc-java hold one frame. */
-    static final int FRAME_OVERHEAD_BYTES = 256;
-
-    // RFC 9113, sections 3.4, 4 and 6. The server announces no larger frame size than the initial one.
-    private static final int PREFACE_BYTES = 24;
-    private static final int HEADER_BYTES = 9;
+    // RFC 9113, section 4.1.
     private static final int TYPE_INDEX = 3;
     private static final int FLAGS_INDEX = 4;
-    private static final int STREAM_ID_INDEX = 5;
-    private static final int MAX_PAYLOAD_BYTES = 16 << 10;
-    private static final int DATA_TYPE = 0;
-    private static final int HEADERS_TYPE = 1;
-    private static final int CONTINUATION_TYPE = 9;
-    private static final int END_HEADERS_FLAG = 4;
-    private static final int PADDED_FLAG = 8;
 
-    private final Map<Integer, DataListener> listenersByStreamId = new HashMap<>();
-    private final ByteBuf header =
-            Unpooled.wrappedBuffer(new byte[HEADER_BYTES]).clear();
-    private int missingPrefaceBytes = PREFACE_BYTES;
-    private @Nullable ByteBuf frame;
-    private int streamId;
+    private int prefaceIndex;
+    private @Nullable ByteBuf partialFrame;
     private int headerBlockBytes;
 
     /** Returns the memory of the incomplete frame and header block. Netty's buffer for the latter grows by doubling. */
     int getIncompleteBytes() {
-        return (frame == null ? 0 : frame.capacity()) + 2 * headerBlockBytes;
+        return (partialFrame == null ? 0 : partialFrame.capacity()) + 2 * headerBlockBytes;
     }
 
-    /** Adds the listener of the call that the present frame starts, and returns what removes it. */
-    Runnable addCurrentListener(DataListener listener) {
-        int callStreamId = streamId;
-        listenersByStreamId.put(callStreamId, listener);
-        return () -> listenersByStreamId.remove(callStreamId);
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        ByteBuf input = (ByteBuf) message;
-        try {
-            if (missingPrefaceBytes > 0) {
-                int byteCount = Math.min(missingPrefaceBytes, input.readableBytes());
-                missingPrefaceBytes -= byteCount;
-                context.fireChannelRead(input.readBytes(byteCount));
+    /** Returns the next frame, which the caller releases, or null once {@code input} is used up. */
+    @Nullable
+    ByteBuf readFrame(ByteBuf input) throws Http2Exception {
+        while (prefaceIndex < PREFACE.length && input.isReadable()) {
+            if (input.readByte() != PREFACE[prefaceIndex++]) {
+                throw Http2Exception.connectionError(Http2Error.PROTOCOL_ERROR, "expected the HTTP/2 preface");
             }
-            while (input.isReadable() && context.channel().isOpen()) {
-                readFrame(context, input);
+        }
+        while (input.isReadable()) {
+            ByteBuf frame = partialFrame;
+            if (frame == null) {
+                int frameBytes = measureFrame(input);
+                if (frameBytes <= input.readableBytes()) {
+                    return recordFrame(input.readRetainedSlice(frameBytes));
+                }
+                frame = ByteBufAllocator.DEFAULT.buffer(frameBytes);
+                partialFrame = frame;
             }
-        } finally {
-            input.release();
-        }
-    }
-
-    @Override
-    public void handlerRemoved(ChannelHandlerContext context) {
-        ReferenceCountUtil.release(frame);
-        frame = null;
-    }
-
-    private void readFrame(ChannelHandlerContext context, ByteBuf input) {
-        if (frame == null) {
-            if (!fillBuffer(header, input)) {
-                return;
+            frame.writeBytes(input, Math.min(measureFrame(frame) - frame.readableBytes(), input.readableBytes()));
+            if (frame.readableBytes() == measureFrame(frame)) {
+                partialFrame = null;
+                return recordFrame(frame);
             }
-            int payloadBytes = header.getUnsignedMedium(0);
-            if (payloadBytes > MAX_PAYLOAD_BYTES) {
-                context.pipeline().firstContext().close();
-                return;
-            }
-            frame = context.alloc()
-                    .buffer(HEADER_BYTES + payloadBytes, HEADER_BYTES + payloadBytes)
-                    .writeBytes(header);
-            header.clear();
         }
-        if (fillBuffer(frame, input)) {
-            ByteBuf completeFrame = frame;
-            frame = null;
-            reportFrame(completeFrame);
-            context.fireChannelRead(completeFrame);
-        }
+        return null;
     }
 
-    private void reportFrame(ByteBuf bytes) {
-        streamId = bytes.getInt(STREAM_ID_INDEX) & Integer.MAX_VALUE;
-        byte type = bytes.getByte(TYPE_INDEX);
-        if (type == HEADERS_TYPE || type == CONTINUATION_TYPE) {
-            boolean isBlockComplete = (bytes.getByte(FLAGS_INDEX) & END_HEADERS_FLAG) != 0;
-            headerBlockBytes = isBlockComplete ? 0 : headerBlockBytes + bytes.readableBytes();
-        }
-        DataListener listener = listenersByStreamId.get(streamId);
-        if (listener != null && type == DATA_TYPE) {
-            int payloadBytes = bytes.readableBytes() - HEADER_BYTES;
-            boolean isPadded = payloadBytes > 0 && (bytes.getByte(FLAGS_INDEX) & PADDED_FLAG) != 0;
-            int paddingBytes = isPadded ? 1 + bytes.getUnsignedByte(HEADER_BYTES) : 0;
-            listener.recordFrame(Math.max(0, payloadBytes - paddingBytes), FRAME_OVERHEAD_BYTES + payloadBytes);
-        }
+    void releaseBuffer() {
+        ReferenceCountUtil.release(partialFrame);
+        partialFrame = null;
     }
 
-    /** Returns whether {@code target} is full. */
-    private static boolean fillBuffer(ByteBuf target, ByteBuf input) {
-        return !target.writeBytes(input, Math.min(target.writableBytes(), input.readableBytes()))
-                .isWritable();
+    private ByteBuf recordFrame(ByteBuf frame) {
+        byte type = frame.getByte(TYPE_INDEX);
+        if (type == Http2FrameTypes.HEADERS || type == Http2FrameTypes.CONTINUATION) {
+            boolean isBlockComplete = (frame.getByte(FLAGS_INDEX) & Http2Flags.END_HEADERS) != 0;
+            headerBlockBytes = isBlockComplete ? 0 : headerBlockBytes + frame.readableBytes();
+        }
+        return frame;
+    }
+
+    /** Returns the size of the frame with which {@code bytes} begin, or of a header while that is incomplete. */
+    private static int measureFrame(ByteBuf bytes) throws Http2Exception {
+        if (bytes.readableBytes() < FRAME_HEADER_LENGTH) {
+            return FRAME_HEADER_LENGTH;
+        }
+        int payloadBytes = bytes.getUnsignedMedium(bytes.readerIndex());
+        if (payloadBytes > Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE) {
+            throw Http2Exception.connectionError(
+                    Http2Error.FRAME_SIZE_ERROR,
+                    "a frame has %d bytes, expected at most %d",
+                    payloadBytes,
+                    Http2CodecUtil.DEFAULT_MAX_FRAME_SIZE);
+        }
+        return FRAME_HEADER_LENGTH + payloadBytes;
     }
 }

@@ -1,72 +1,78 @@
 package io.epochstore.grpc;
 
+import com.google.protobuf.MessageLite;
+import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.net.security.Grant;
-import io.grpc.Context;
-import io.grpc.Deadline;
-import io.grpc.Metadata;
-import io.grpc.ServerCall;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
+import io.netty.buffer.ByteBuf;
 import java.time.Duration;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One admitted call, with responses of type {@code R}. Confined to its connection's loop. Once the call has ended, whether by
- * a status or by the client, its methods send nothing and run no callback.
+ * One admitted call, with responses of type {@code R}. Confined to its handler's loop. Once the call has ended, whether by
+ * a status, by the client or by a move, its methods send nothing and run no callback.
  */
 public final class GrpcCall<R> {
     private static final Logger LOG = LoggerFactory.getLogger(GrpcCall.class);
 
+    /** What stays the same when a call moves to another loop. */
+    record Context(
+            String path,
+            ServerStream stream,
+            CallInput input,
+            Grant grant,
+            CallMeter meter,
+            long startNanos,
+            long timeoutNanos) {}
+
+    private final CallDispatcher dispatcher;
     private final EventLoop loop;
-    private final ServerCall<?, R> call;
-    private final StreamOutput output;
-    private final Grant grant;
-    private final @Nullable Deadline deadline = Context.current().getDeadline();
+    private final Context context;
+    private final ServerStream stream;
+    private final CallInput input;
     private final CallMemory memory;
-    private final CallMeter meter;
-    private final Consumer<Status.Code> statusListener;
+    private final String methodName;
+    private @Nullable RequestListener<byte[]> listener;
     private Runnable endListener = () -> {};
-    private @Nullable Runnable writableCallback;
     private MemoryAccount.@Nullable Waiter memoryWaiter;
-    private boolean isWritingContent;
+
+    /** Kept for {@link #moveToBulkLoop} while it is the only delivered message, and in use. */
+    private byte @Nullable [] firstMessage;
+
+    private long unwrittenBytes;
+    private boolean isAwaitingOutput;
     private boolean isAwaitingInput;
-    private boolean isInputEnded;
-    private boolean hasSentHeaders;
+    private boolean isInputEndDelivered;
+    private boolean isDelivering;
     private boolean isEnded;
     private long lastProgressNanos;
-    private long bytesSinceProgress;
+    private long receivedBytesAtProgress;
 
-    GrpcCall(
-            EventLoop loop,
-            ServerCall<?, R> call,
-            StreamOutput output,
-            Grant grant,
-            CallMemory memory,
-            CallMeter meter,
-            Consumer<Status.Code> statusListener) {
-        this.loop = loop;
-        this.call = call;
-        this.output = output;
-        this.grant = grant;
+    GrpcCall(CallDispatcher dispatcher, Context context, CallMemory memory, String methodName) {
+        this.dispatcher = dispatcher;
+        this.context = context;
         this.memory = memory;
-        this.meter = meter;
-        this.statusListener = statusListener;
+        this.methodName = methodName;
+        loop = dispatcher.getLoop();
+        stream = context.stream();
+        input = context.input();
     }
 
     /** Returns what the caller's token permitted when the call began. */
     public Grant getGrant() {
-        return grant;
+        return context.grant();
     }
 
     public CallMeter getMeter() {
-        return meter;
+        return context.meter();
     }
 
     public boolean isEnded() {
@@ -78,17 +84,44 @@ public final class GrpcCall<R> {
         if (isEnded) {
             return 0;
         }
-        return deadline == null ? defaultNanos : deadline.timeRemaining(TimeUnit.NANOSECONDS);
+        return context.timeoutNanos() == GrpcHeaders.NO_TIMEOUT
+                ? defaultNanos
+                : context.timeoutNanos() - (loop.readNanos() - context.startNanos());
     }
 
-    /** Has {@code listener} run when the call ends, in any way. */
-    public void setEndListener(Runnable listener) {
-        endListener = listener;
+    /** Has {@code action} run when the call ends, in any way. */
+    public void setEndListener(Runnable action) {
+        endListener = action;
+    }
+
+    /**
+     * Declares this call a large one, whose work must not delay small requests. Called before its first response, and before it releases
+     * its first message or gets a second.
+     *
+     * @return true if the handler must stop, since this call has ended and a bulk loop's handler gets its messages; false if this is a bulk
+     *     loop already, or the server has none
+     */
+    public boolean moveToBulkLoop() {
+        if (isEnded) {
+            return true;
+        }
+        CallDispatcher target = dispatcher.findBulkDispatcher();
+        if (target == null) {
+            return false;
+        }
+        if (!input.isAtStart()) {
+            input.restoreFirstMessage(Objects.requireNonNull(firstMessage));
+        }
+        stopWork();
+        handleClose();
+        target.adoptCall(context);
+        return true;
     }
 
     /** Asks for the next request message, which may be delivered before this returns. The earlier ones must not be in use. */
     public void requestMessage() {
         if (!isEnded) {
+            firstMessage = null;
             memory.releaseMessages();
             requestAdditionalMessage();
         }
@@ -96,15 +129,14 @@ public final class GrpcCall<R> {
 
     /** As {@link #requestMessage}, while the earlier messages stay in use. */
     public void requestAdditionalMessage() {
-        isAwaitingInput = !isInputEnded;
-        call.request(1);
+        isAwaitingInput = !isInputEndDelivered;
+        deliverInput();
     }
 
     /** Reserves what the client may send while no message is requested, up to {@code maxBytes}, or throws. */
     public void reserveInputWindow(long maxBytes) {
-        if (!memory.tryReserveInput(Math.min(maxBytes, GrpcLimits.WINDOW_BYTES))) {
-            throw CallAdmission.OUT_OF_MEMORY.asRuntimeException();
-        }
+        input.setReservedWindowBytes((int) Math.min(maxBytes, GrpcLimits.WINDOW_BYTES));
+        updateWindow();
     }
 
     /**
@@ -144,36 +176,33 @@ public final class GrpcCall<R> {
     /** Sends one response. It is copied before this returns. */
     public void sendMessage(R message) {
         if (!isEnded) {
-            sendHeaders();
-            call.sendMessage(message);
+            ByteBuf encoded = ResponseEncoder.encodeMessage((MessageLite) message);
+            unwrittenBytes += encoded.readableBytes();
+            memory.addResponse(encoded.readableBytes());
+            runOnStream(() -> stream.sendData(encoded));
         }
     }
 
     /**
-     * Sends {@code content} without a copy, in responses whose only field is {@code fieldNumber}. A streaming call uses either this
-     * or {@link #sendMessage}, since the two are not ordered.
+     * Sends {@code content} without a copy, in responses whose only field is {@code fieldNumber}.
      *
-     * @param content borrowed, and not empty. Its buffers stay in use, and the caller must account for them, until {@code onWritten} runs
+     * @param content borrowed. Its buffers stay in use, and the caller must account for them, until {@code onWritten} runs
      * @param onWritten runs guarded, once the socket has taken the content
      */
     public void sendContent(int fieldNumber, Payload content, Runnable onWritten) {
-        if (isEnded) {
-            return;
+        if (!isEnded) {
+            List<ByteBuf> parts = ResponseEncoder.encodeContent(fieldNumber, content.toRetainedBuffer());
+            awaitOutput(parts, onWritten);
         }
-        sendHeaders();
-        lastProgressNanos = loop.readNanos();
-        isWritingContent = true;
-        output.writeContent(fieldNumber, content.toRetainedBuffer(), () -> {
-            isWritingContent = false;
-            runGuarded(onWritten);
-        });
     }
 
     /** Runs {@code callback}, guarded and possibly before this returns, once the responses have nearly all been written. */
     public void awaitWritable(Runnable callback) {
-        lastProgressNanos = loop.readNanos();
-        writableCallback = callback;
-        notifyIfWritable();
+        if (unwrittenBytes <= Limits.MAX_INLINE_BYTES / 2) {
+            runGuarded(callback);
+        } else if (!isEnded) {
+            awaitOutput(List.of(), callback);
+        }
     }
 
     /** Sends the last response and the status OK. */
@@ -186,7 +215,7 @@ public final class GrpcCall<R> {
     public void sendStatus(Status status) {
         if (!isEnded) {
             endCall(status.getCode());
-            call.close(status, new Metadata());
+            runOnStream(() -> stream.sendStatus(status));
         }
     }
 
@@ -200,66 +229,64 @@ public final class GrpcCall<R> {
         } catch (StatusRuntimeException e) {
             sendStatus(e.getStatus());
         } catch (RuntimeException | LinkageError e) {
-            LOG.error("call failed: method={}", call.getMethodDescriptor().getFullMethodName(), e);
+            LOG.error("call failed: method={}", methodName, e);
             sendStatus(Status.INTERNAL.withDescription("internal error; see the node's log"));
         }
     }
 
-    /** Asks for the first message. */
-    void startReceiving() {
+    /** Passes the input to {@code receiver}, beginning with the first message. */
+    void startReceiving(RequestListener<byte[]> receiver) {
+        listener = receiver;
         lastProgressNanos = loop.readNanos();
         requestAdditionalMessage();
     }
 
-    /** Returns the transport's listener. {@code onClosed} runs once the transport holds nothing of the call. */
-    <Q> ServerCall.Listener<byte[]> createListener(
-            RequestParser<Q> parser, RequestListener<Q> listener, Runnable onClosed) {
-        return new ServerCall.Listener<>() {
-            @Override
-            public void onMessage(byte[] message) {
-                isAwaitingInput = false;
-                memory.deliverMessage(message.length);
-                runGuarded(() -> listener.handleMessage(parser.parseRequest(message, memory)));
-            }
-
-            @Override
-            public void onHalfClose() {
-                isAwaitingInput = false;
-                isInputEnded = true;
-                runGuarded(listener::handleEndOfInput);
-            }
-
-            @Override
-            public void onReady() {
-                notifyIfWritable();
-            }
-
-            @Override
-            public void onCancel() {
-                onComplete();
-            }
-
-            @Override
-            public void onComplete() {
-                if (!isEnded) {
-                    endCall(Status.Code.CANCELLED);
-                }
-                memory.release();
-                onClosed.run();
-            }
-        };
+    /** See {@link MessageAssembler.Listener#announceMessage}. */
+    void announceMessage(int byteCount) {
+        if (!isEnded) {
+            input.announceMessage(byteCount);
+            deliverInput();
+        }
     }
 
-    /**
-     * Fails the call if it has waited too long for input or memory. Returns true if the client has read no output for {@code
-     * timeout}. A status would wait behind that output, so only closing the connection helps.
-     */
-    boolean checkTimeout(Duration timeout) {
-        long elapsedNanos = loop.readNanos() - lastProgressNanos;
-        if (isEnded || writableCallback != null || isWritingContent) {
-            return elapsedNanos >= timeout.toNanos();
+    void addMessage(byte[] message) {
+        if (!isEnded) {
+            input.addMessage(message);
+            deliverInput();
         }
-        if (memoryWaiter != null) {
+    }
+
+    void endInput() {
+        if (!isEnded) {
+            input.markEnded();
+            deliverInput();
+        }
+    }
+
+    /** Called once the transport holds nothing of the call. */
+    void handleClose() {
+        if (!isEnded) {
+            endCall(Status.Code.CANCELLED);
+        }
+        memory.release();
+        dispatcher.removeCall(this);
+    }
+
+    /** Fails the call if its deadline has passed, or it has waited too long for input or memory. A status would wait behind unread output, so that closes the connection. */
+    void checkTimeout(Duration timeout) {
+        long receivedBytes = stream.getReceivedBytes();
+        if (!isEnded && receivedBytes - receivedBytesAtProgress >= GrpcLimits.MIN_PROGRESS_BYTES) {
+            receivedBytesAtProgress = receivedBytes;
+            lastProgressNanos = loop.readNanos();
+        }
+        long elapsedNanos = loop.readNanos() - lastProgressNanos;
+        if (isEnded || isAwaitingOutput) {
+            if (elapsedNanos >= timeout.toNanos()) {
+                runOnStream(stream.getConnection()::abort);
+            }
+        } else if (getRemainingNanos(Long.MAX_VALUE) <= 0) {
+            sendStatus(Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed"));
+        } else if (memoryWaiter != null) {
             if (elapsedNanos >= GrpcLimits.MEMORY_TIMEOUT.toNanos()) {
                 sendStatus(CallAdmission.OUT_OF_MEMORY);
             }
@@ -269,49 +296,94 @@ public final class GrpcCall<R> {
             sendStatus(Status.DEADLINE_EXCEEDED.withDescription("less than %d bytes of the request arrived in %d ms"
                     .formatted(GrpcLimits.MIN_PROGRESS_BYTES, timeout.toMillis())));
         }
-        return false;
     }
 
     /** Whether the call holds memory of large transfers, such as a zstd window, while it waits for its client's input. */
     boolean holdsBulkMemoryForInput() {
-        return isAwaitingInput && !isEnded && writableCallback == null && memory.holdsBulkMemory();
+        return isAwaitingInput && !isEnded && !isAwaitingOutput && memory.holdsBulkMemory();
     }
 
-    /** See {@link FrameSplitter.DataListener}. */
-    void recordInput(int byteCount, int memoryBytes) {
-        bytesSinceProgress += byteCount;
-        if (bytesSinceProgress >= GrpcLimits.MIN_PROGRESS_BYTES && !isEnded) {
-            bytesSinceProgress = 0;
-            lastProgressNanos = loop.readNanos();
-        }
-        if (!memory.addFrame(byteCount, memoryBytes)) {
-            // This runs inside the transport's parser.
-            loop.execute(() -> sendStatus(CallAdmission.OUT_OF_MEMORY));
+    /** A listener requests further messages, so only the outermost call delivers. */
+    private void deliverInput() {
+        if (!isDelivering) {
+            isDelivering = true;
+            runGuarded(this::runDeliveries);
+            isDelivering = false;
         }
     }
 
-    private void sendHeaders() {
-        if (!hasSentHeaders) {
-            hasSentHeaders = true;
-            call.sendHeaders(new Metadata());
+    private void runDeliveries() {
+        while (isAwaitingInput && !input.isEmpty()) {
+            boolean isFirst = input.isAtStart();
+            byte[] message = input.removeMessage();
+            firstMessage = isFirst ? message : null;
+            isAwaitingInput = false;
+            memory.deliverMessage(message.length, input.getMemoryBytes());
+            Objects.requireNonNull(listener).handleMessage(message);
+            if (isEnded) {
+                return;
+            }
+        }
+        if (listener != null && input.isEmpty() && input.isEnded() && !isInputEndDelivered) {
+            isInputEndDelivered = true;
+            isAwaitingInput = false;
+            listener.handleEndOfInput();
+            return;
+        }
+        int announcedBytes = isAwaitingInput ? input.getUnacceptedBytes() : 0;
+        if (announcedBytes > GrpcLimits.MAX_SMALL_CALL_BYTES && input.isAtStart() && moveToBulkLoop()) {
+            return;
+        }
+        if (announcedBytes > 0) {
+            input.acceptAnnouncement();
+        }
+        updateWindow();
+    }
+
+    private void updateWindow() {
+        if (!memory.setInputBytes(input.getMemoryBytes())) {
+            throw CallAdmission.OUT_OF_MEMORY.asRuntimeException();
+        }
+        int increment = input.takeWindowIncrement();
+        if (increment > 0) {
+            runOnStream(() -> stream.extendWindow(increment));
         }
     }
 
-    private void notifyIfWritable() {
-        Runnable callback = writableCallback;
-        if (callback != null && !isEnded && call.isReady()) {
-            writableCallback = null;
-            runGuarded(callback);
+    private void awaitOutput(List<ByteBuf> parts, Runnable onWritten) {
+        lastProgressNanos = loop.readNanos();
+        isAwaitingOutput = true;
+        runOnStream(() -> {
+            parts.forEach(stream::sendData);
+            stream.awaitWritten(() -> runGuarded(() -> {
+                isAwaitingOutput = false;
+                unwrittenBytes = 0;
+                memory.releaseResponses();
+                onWritten.run();
+            }));
+        });
+    }
+
+    private void runOnStream(Runnable task) {
+        EventLoop streamLoop = stream.getConnection().getLoop();
+        if (streamLoop.equals(loop)) {
+            task.run();
+        } else {
+            streamLoop.execute(task);
         }
     }
 
     private void endCall(Status.Code code) {
+        dispatcher.recordEnd(methodName, context.meter(), code);
+        stopWork();
+    }
+
+    private void stopWork() {
         isEnded = true;
         lastProgressNanos = loop.readNanos();
         if (memoryWaiter != null) {
             memoryWaiter.cancel();
         }
-        statusListener.accept(code);
         endListener.run();
     }
 }

@@ -1,20 +1,26 @@
 package io.epochstore.grpc;
 
 import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.core.process.AlignedBuffers;
 import io.epochstore.net.ChannelHandoff;
+import io.epochstore.net.IncompleteInput;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.security.Authorizer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.WriteBufferWaterMark;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Serves gRPC connections on one existing event loop. It loads grpc-java only when the first one arrives. */
+/** Serves gRPC connections on one existing event loop. It loads its routes, and Protocol Buffers, only when the first one arrives. */
 @SuppressWarnings("FutureReturnValueIgnored") // Closing a channel has no failure to handle.
 public final class GrpcServer {
     /**
@@ -33,20 +39,35 @@ public final class GrpcServer {
             BiConsumer<String, String> statusListener,
             CallMeter.Listener trafficListener) {}
 
+    /** The TLS handler interrupts the encryption of a batch at the high-water mark. */
+    private static final WriteBufferWaterMark WATER_MARK =
+            new WriteBufferWaterMark(ConnectionOutput.BATCH_BYTES, 2 * ConnectionOutput.BATCH_BYTES);
+
     private final Config config;
     private final Supplier<List<GrpcRoute<?, ?>>> routeSupplier;
+    private final List<GrpcServer> bulkServers;
     private final AtomicInteger connectionCount = new AtomicInteger();
+    private final Set<GrpcConnection> connections = new HashSet<>();
+    private final IncompleteInput<GrpcConnection> transportMemory;
 
-    /** The connections that wait for {@link #transport}. */
+    /** The connections that wait for {@link #dispatcher}. */
     private final List<Runnable> pendingHandoffs = new ArrayList<>();
 
-    private @Nullable GrpcTransport transport;
+    private volatile @Nullable CallDispatcher dispatcher;
     private boolean isClosing;
 
-    /** Creates a server. {@code routeSupplier} is called at most once, on a worker thread. */
-    public GrpcServer(Config config, Supplier<List<GrpcRoute<?, ?>>> routeSupplier) {
+    /**
+     * Creates a server.
+     *
+     * @param routeSupplier called at most once, on a thread of its own
+     * @param bulkServers the targets of {@link GrpcCall#moveToBulkLoop}. They have the same methods, and need no connections
+     */
+    public GrpcServer(Config config, Supplier<List<GrpcRoute<?, ?>>> routeSupplier, List<GrpcServer> bulkServers) {
         this.config = config;
         this.routeSupplier = routeSupplier;
+        this.bulkServers = bulkServers;
+        transportMemory = new IncompleteInput<>(
+                config.budget().getCapacityBytes() / GrpcLimits.TRANSPORT_MEMORY_DIVISOR, GrpcConnection::abort);
     }
 
     /** May be called from any thread. */
@@ -62,11 +83,15 @@ public final class GrpcServer {
         ChannelHandoff.moveChannel(channel, config.loop().getNettyLoop(), () -> {
             Runnable replayInput = ChannelHandoff.holdInput(channel);
             pendingHandoffs.add(() -> handOffConnection(channel, replayInput));
-            if (transport != null || isClosing) {
+            if (dispatcher != null || isClosing) {
                 // The input that arrived during the move must reach the holder first.
                 config.loop().execute(this::runHandoffs);
             } else if (pendingHandoffs.size() == 1) {
-                config.loop().offload(() -> new GrpcTransport(config, routeSupplier.get()), this::adoptTransport);
+                // The loop's workers have a low priority, and on busy CPUs would take seconds to load the classes.
+                Thread.ofPlatform().name("grpc-loader").daemon().start(() -> config.loop().runGuarded(() -> {
+                    loadDispatcher();
+                    config.loop().execute(this::runHandoffs);
+                }));
             }
         });
     }
@@ -76,18 +101,20 @@ public final class GrpcServer {
         config.loop().execute(() -> {
             isClosing = true;
             runHandoffs();
-            if (transport != null) {
-                transport.closeGracefully();
-            }
+            connections.forEach(GrpcConnection::closeGracefully);
         });
     }
 
-    private void adoptTransport(GrpcTransport startedTransport) {
-        transport = startedTransport;
-        runHandoffs();
-        if (isClosing) {
-            startedTransport.closeGracefully();
+    private synchronized CallDispatcher loadDispatcher() {
+        CallDispatcher loaded = dispatcher;
+        if (loaded == null) {
+            loaded = new CallDispatcher(
+                    config,
+                    routeSupplier.get(),
+                    bulkServers.stream().map(GrpcServer::loadDispatcher).toList());
+            dispatcher = loaded;
         }
+        return loaded;
     }
 
     private void runHandoffs() {
@@ -97,13 +124,21 @@ public final class GrpcServer {
     }
 
     private void handOffConnection(Channel channel, Runnable replayInput) {
-        if (transport == null || isClosing || !channel.isOpen()) {
+        CallDispatcher loaded = dispatcher;
+        if (loaded == null || isClosing || !channel.isOpen()) {
             channel.close();
             return;
         }
-        transport.acceptConnection(channel, () -> {
-            replayInput.run();
-            channel.config().setAutoRead(true);
-        });
+        channel.config().setAllocator(AlignedBuffers.BULK_ALLOCATOR).setWriteBufferWaterMark(WATER_MARK);
+        if (channel.config().getRecvByteBufAllocator() instanceof MaxMessagesRecvByteBufAllocator allocator) {
+            // Large uploads share the loop with small requests.
+            allocator.maxMessagesPerRead(1);
+        }
+        var connection = new GrpcConnection(channel, config, loaded, transportMemory);
+        connections.add(connection);
+        channel.closeFuture().addListener(_ -> connections.remove(connection));
+        channel.pipeline().addLast(connection);
+        replayInput.run();
+        channel.config().setAutoRead(true);
     }
 }

@@ -6,33 +6,10 @@ import io.epochstore.reapi.BoundedParser;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.util.Objects;
 
-/** Parses one method's requests. grpc-java delivers them as bytes, so that a call's memory covers a request before it is parsed. */
+/** Parses one method's requests, once a call's memory covers their objects. */
 final class RequestParser<Q> {
-    static final MethodDescriptor.Marshaller<byte[]> BYTES_MARSHALLER = new MethodDescriptor.Marshaller<>() {
-        @Override
-        public InputStream stream(byte[] message) {
-            return new ByteArrayInputStream(message);
-        }
-
-        // No message is compressed, so all of its bytes are available.
-        @Override
-        public byte[] parse(InputStream input) {
-            try {
-                byte[] message = new byte[input.available()];
-                input.readNBytes(message, 0, message.length);
-                return message;
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-    };
-
     private final Class<Q> type;
     private final Message prototype;
 
@@ -42,8 +19,23 @@ final class RequestParser<Q> {
         prototype = (Message) Objects.requireNonNull(marshaller.getMessagePrototype());
     }
 
+    /** Returns a listener that passes the parsed requests to {@code listener}. */
+    RequestListener<byte[]> createListener(RequestListener<Q> listener, CallMemory memory) {
+        return new RequestListener<>() {
+            @Override
+            public void handleMessage(byte[] message) {
+                listener.handleMessage(parseRequest(message, memory));
+            }
+
+            @Override
+            public void handleEndOfInput() {
+                listener.handleEndOfInput();
+            }
+        };
+    }
+
     /** Throws {@link StatusRuntimeException} if the request is invalid, or its objects exceed the share of {@code memory}. */
-    Q parseRequest(byte[] encoded, CallMemory memory) {
+    private Q parseRequest(byte[] encoded, CallMemory memory) {
         try {
             return type.cast(BoundedParser.parseMessage(prototype, encoded, objectBytes -> {
                 if (!memory.addMessageBytes(objectBytes)) {

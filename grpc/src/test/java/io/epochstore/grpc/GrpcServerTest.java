@@ -25,10 +25,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.handler.codec.http2.DefaultHttp2Headers;
-import io.netty.handler.codec.http2.DefaultHttp2HeadersEncoder;
 import io.netty.handler.codec.http2.Http2CodecUtil;
-import io.netty.handler.codec.http2.Http2Exception;
 import io.netty.handler.codec.http2.Http2Flags;
 import io.netty.handler.codec.http2.Http2FrameTypes;
 import java.io.IOException;
@@ -45,6 +42,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -55,8 +54,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Timeouts and memory limits, with grpc-java's client on a real socket. */
 class GrpcServerTest {
     enum HeldInput {
-        UNKNOWN_METHOD,
-        INVALID_CONTENT_TYPE,
         INCOMPLETE_FRAME,
         INCOMPLETE_HEADER_BLOCK
     }
@@ -73,6 +70,7 @@ class GrpcServerTest {
     private final AtomicInteger routeLoadCount = new AtomicInteger();
     private final ByteBuf content = createContent();
     private final AtomicInteger writtenContentCount = new AtomicInteger();
+    private final List<String> statusNames = new CopyOnWriteArrayList<>();
     private GrpcServer server;
     private InetSocketAddress address;
     private ManagedChannel channel;
@@ -129,8 +127,8 @@ class GrpcServerTest {
                 127,
                 128,
                 16_384,
-                StreamOutput.MAX_CONTENT_BYTES,
-                StreamOutput.MAX_CONTENT_BYTES + 1,
+                ResponseEncoder.MAX_CONTENT_BYTES,
+                ResponseEncoder.MAX_CONTENT_BYTES + 1,
                 CONTENT_BYTES
             })
     void sendsContentAsMessages(int byteCount) {
@@ -145,7 +143,7 @@ class GrpcServerTest {
 
         assertThat(status.join()).matches(Status::isOk);
         assertThat(ByteString.copyFrom(parts).toByteArray()).isEqualTo(ByteBufUtil.getBytes(content, 0, byteCount));
-        assertThat(parts).hasSize(Math.ceilDiv(byteCount, StreamOutput.MAX_CONTENT_BYTES));
+        assertThat(parts).hasSize(Math.ceilDiv(byteCount, ResponseEncoder.MAX_CONTENT_BYTES));
     }
 
     @ParameterizedTest
@@ -167,6 +165,65 @@ class GrpcServerTest {
         waitUntil(() -> server.getConnectionCount() == (isCancelled ? 1 : 0));
         call.request(Integer.MAX_VALUE);
         assertThat(status.join().isOk()).isFalse();
+    }
+
+    /** The sizes are at the limits of an announcement, of the two windows, and of a small call. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, false",
+        "1, true",
+        "81900, true",
+        "81920, false",
+        "163840, true",
+        "262200, false",
+        "524288, true",
+        "3000000, false"
+    })
+    void passesEveryMessageToTheLoopOfItsCall(int messageBytes, boolean shouldMove) {
+        int messageCount = 5;
+        var bulkBudget = new MemoryBudget(BUDGET_BYTES);
+        List<ByteString> parts = new CopyOnWriteArrayList<>();
+        try (var bulkLoop = new NettyEventLoop("bulk", uncaughtExceptions::add)) {
+            Supplier<List<GrpcRoute<?, ?>>> routes =
+                    () -> List.of(new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, call -> new RequestListener<>() {
+                        @Override
+                        public void handleMessage(WriteRequest message) {
+                            if (!(shouldMove && call.moveToBulkLoop())) {
+                                parts.add(message.getData());
+                                call.reserveInputWindow(shouldMove ? Long.MAX_VALUE : 0);
+                                call.requestMessage();
+                            }
+                        }
+
+                        @Override
+                        public void handleEndOfInput() {
+                            call.sendResponse(WriteResponse.newBuilder()
+                                    .setCommittedSize(bulkLoop.isInLoop() ? 1 : 0)
+                                    .build());
+                        }
+                    }));
+            var bulkServer = new GrpcServer(createConfig(bulkLoop, bulkBudget, LONG_TIMEOUT), routes, List.of());
+            connect(new GrpcServer(createConfig(loop, budget, LONG_TIMEOUT), routes, List.of(bulkServer)));
+            List<ByteString> expectedParts = IntStream.range(0, messageCount)
+                    .mapToObj(index -> ByteString.copyFrom(content.nioBuffer(index, messageBytes)))
+                    .toList();
+            List<WriteResponse> responses = new CopyOnWriteArrayList<>();
+
+            ClientCall<WriteRequest, WriteResponse> upload = channel.newCall(CacheMethods.WRITE, CallOptions.DEFAULT);
+            CompletableFuture<Status> status = startCall(upload, responses::add);
+            expectedParts.forEach(part ->
+                    upload.sendMessage(WriteRequest.newBuilder().setData(part).build()));
+            upload.halfClose();
+            upload.request(1);
+
+            assertThat(status.join()).matches(Status::isOk);
+            assertThat(parts).isEqualTo(expectedParts);
+            assertThat(responses.getFirst().getCommittedSize() == 1)
+                    .as("on the bulk loop")
+                    .isEqualTo(shouldMove || messageBytes > GrpcLimits.MAX_SMALL_CALL_BYTES);
+            assertThat(statusNames).containsExactly("OK");
+            waitUntil(bulkLoop, () -> bulkBudget.getUsedBytes() == 0);
+        }
     }
 
     @Test
@@ -234,12 +291,7 @@ class GrpcServerTest {
 
     /** Each case makes the server hold more than a third of its budget. */
     @ParameterizedTest
-    @CsvSource({
-        "UNKNOWN_METHOD, 20",
-        "INVALID_CONTENT_TYPE, 40",
-        "INCOMPLETE_FRAME, 400",
-        "INCOMPLETE_HEADER_BLOCK, 400"
-    })
+    @CsvSource({"INCOMPLETE_FRAME, 400", "INCOMPLETE_HEADER_BLOCK, 400"})
     void closesConnectionsThatHoldTooMuchOutsideCalls(HeldInput input, int connectionCount) throws IOException {
         startServer(LONG_TIMEOUT);
         assertThat(startRead().join()).matches(Status::isOk);
@@ -255,12 +307,7 @@ class GrpcServerTest {
             }
 
             waitUntil(() -> server.getConnectionCount() <= connectionCount);
-            // The server refuses streams while it closes many connections.
-            assertThat(Stream.generate(this::startRead)
-                            .limit(connectionCount)
-                            .map(CompletableFuture::join)
-                            .anyMatch(Status::isOk))
-                    .isTrue();
+            assertThat(startRead().join()).matches(Status::isOk);
             assertThat(server.getConnectionCount())
                     .as("the client and the connections within the limit")
                     .isGreaterThan(1);
@@ -275,8 +322,6 @@ class GrpcServerTest {
         ByteBuf output = Unpooled.buffer().writeBytes(Http2CodecUtil.connectionPrefaceBuf());
         Http2CodecUtil.writeFrameHeader(output, 0, Http2FrameTypes.SETTINGS, new Http2Flags(), 0);
         switch (input) {
-            case UNKNOWN_METHOD -> writeOpenStreams(output, "/service/" + "m".repeat(3000), "application/grpc");
-            case INVALID_CONTENT_TYPE -> writeOpenStreams(output, "/service/method", "text/plain");
             case INCOMPLETE_FRAME ->
                 Http2CodecUtil.writeFrameHeader(output, 16 << 10, Http2FrameTypes.HEADERS, new Http2Flags(), 1);
             case INCOMPLETE_HEADER_BLOCK -> {
@@ -289,39 +334,7 @@ class GrpcServerTest {
         return request;
     }
 
-    /** HPACK encodes each header after the first stream's in one byte. */
-    private static void writeOpenStreams(ByteBuf output, String path, String contentType) {
-        var headers = new DefaultHttp2Headers()
-                .method("POST")
-                .scheme("http")
-                .path(path)
-                .add("content-type", contentType);
-        try (var encoder = new DefaultHttp2HeadersEncoder()) {
-            for (int index = 0; index < GrpcLimits.MAX_CALLS_PER_CONNECTION - 1; index++) {
-                ByteBuf block = Unpooled.buffer();
-                encoder.encodeHeaders(2 * index + 1, headers, block);
-                Http2CodecUtil.writeFrameHeader(
-                        output,
-                        block.readableBytes(),
-                        Http2FrameTypes.HEADERS,
-                        new Http2Flags().endOfHeaders(true),
-                        2 * index + 1);
-                output.writeBytes(block);
-                block.release();
-            }
-        } catch (Http2Exception e) {
-            throw new AssertionError(e);
-        }
-    }
-
-    private void startServer(Duration timeout) {
-        server = new GrpcServer(
-                new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {}), () -> {
-                    routeLoadCount.incrementAndGet();
-                    return List.of(
-                            GrpcRoute.createForSingleRequest(CacheMethods.READ, Role.READ, this::answerRead),
-                            new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, GrpcServerTest::createUploadListener));
-                });
+    static InetSocketAddress listen(NettyEventLoop loop, GrpcServer server) {
         Channel listener = ServerSockets.bindChannel(
                 ServerSockets.createBootstrap(
                         loop.getNettyLoop(),
@@ -329,7 +342,29 @@ class GrpcServerTest {
                                 .register(connection)
                                 .addListener(_ -> server.acceptConnection(connection))),
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
-        address = (InetSocketAddress) listener.localAddress();
+        return (InetSocketAddress) listener.localAddress();
+    }
+
+    private void startServer(Duration timeout) {
+        connect(new GrpcServer(
+                createConfig(loop, budget, timeout),
+                () -> {
+                    routeLoadCount.incrementAndGet();
+                    return List.of(
+                            GrpcRoute.createForSingleRequest(CacheMethods.READ, Role.READ, this::answerRead),
+                            new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, GrpcServerTest::createUploadListener));
+                },
+                List.of()));
+    }
+
+    private GrpcServer.Config createConfig(NettyEventLoop serverLoop, MemoryBudget serverBudget, Duration timeout) {
+        return new GrpcServer.Config(
+                serverLoop, serverBudget, null, timeout, (_, status) -> statusNames.add(status), (_, _, _, _) -> {});
+    }
+
+    private void connect(GrpcServer newServer) {
+        server = newServer;
+        address = listen(loop, server);
         channel = Grpc.newChannelBuilderForAddress(
                         address.getHostString(), address.getPort(), InsecureChannelCredentials.create())
                 .disableRetry()
@@ -415,8 +450,12 @@ class GrpcServerTest {
         CompletableFuture.runAsync(task, loop).join();
     }
 
-    /** Evaluates {@code condition} on the loop, until it holds. */
     private void waitUntil(BooleanSupplier condition) {
+        waitUntil(loop, condition);
+    }
+
+    /** Evaluates {@code condition} on {@code loop}, until it holds. */
+    private static void waitUntil(NettyEventLoop loop, BooleanSupplier condition) {
         var result = new CompletableFuture<Boolean>();
         loop.scheduleRepeating(TimeUnit.MILLISECONDS.toNanos(5), () -> {
             if (condition.getAsBoolean()) {

@@ -22,7 +22,7 @@ import java.util.jar.JarFile;
 public final class ClassInitializer {
     private static final String CLASS_SUFFIX = ".class";
 
-    /** Waits for the first gRPC connection, since it would load grpc-java and Protocol Buffers at every start. */
+    /** Waits for the first gRPC connection, since it would load Protocol Buffers at every start. */
     private static final String LAZY_PACKAGE_PATH = "io/epochstore/node/grpc/";
 
     /** One class of each module. */

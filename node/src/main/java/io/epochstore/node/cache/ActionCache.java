@@ -16,7 +16,6 @@ import io.epochstore.reapi.proto.ActionResult;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +23,17 @@ import org.jspecify.annotations.Nullable;
  * that defers downloads cannot recover from a missing one. Confined to the loop of its {@link EntryClient}.
  */
 public final class ActionCache {
+    /** The client of a lookup. */
+    public interface Caller {
+        /** Returns the time until its timeout, or 0 once it has disconnected. It bounds the verification of large outputs. */
+        long getRemainingNanos();
+
+        /** Called if the lookup needs much memory. Returns true if a bulk loop repeats it, and the answer of this one is ignored. */
+        default boolean moveToBulkLoop() {
+            return false;
+        }
+    }
+
     /** A result is parsed in memory. This holds about 25,000 outputs. */
     public static final int MAX_VALUE_BYTES = 4 << 20;
 
@@ -58,13 +68,13 @@ public final class ActionCache {
     public void getResult(
             String instanceName,
             Digest actionDigest,
-            LongSupplier remainingNanos,
+            Caller caller,
             Consumer<@Nullable ActionResult> onResult,
             Consumer<Failed> onFailure) {
         getValue(
                 instanceName,
                 actionDigest,
-                remainingNanos,
+                caller,
                 value -> onResult.accept(value == null ? null : parseResult(value)),
                 onFailure);
     }
@@ -73,13 +83,12 @@ public final class ActionCache {
      * As {@link #getResult}, but passes the bytes as they were written. Bytes that are not a result refer to no outputs, and
      * so are a hit: ccache stores its own format here with {@code layout=bazel}.
      *
-     * @param remainingNanos returns the time until the caller's timeout, or 0 once it has disconnected. It bounds the verification of large outputs
      * @param onFailure called instead if the namespace is unknown
      */
     public void getValue(
             String instanceName,
             Digest actionDigest,
-            LongSupplier remainingNanos,
+            Caller caller,
             Consumer<byte @Nullable []> onValue,
             Consumer<Failed> onFailure) {
         blobs.resolveNamespace(
@@ -88,7 +97,7 @@ public final class ActionCache {
                             if (reader == null) {
                                 onValue.accept(null);
                             } else {
-                                new ResultRead(namespaceId, remainingNanos, onValue).start(reader);
+                                new ResultRead(namespaceId, caller, onValue).start(reader);
                             }
                         }),
                 onFailure);
@@ -163,20 +172,21 @@ public final class ActionCache {
     /** Reads a value and checks its outputs. Without memory for that, or after the timeout, it is a miss. */
     private final class ResultRead {
         private final long namespaceId;
-        private final LongSupplier remainingNanos;
+        private final Caller caller;
         private final Consumer<byte @Nullable []> callback;
         private final MemoryAccount account = blobs.getBudget().openAccount(Priority.INTERACTIVE);
         private EventLoop.Timer timer = () -> {};
         private boolean isAnswered;
 
-        ResultRead(long namespaceId, LongSupplier remainingNanos, Consumer<byte @Nullable []> callback) {
+        ResultRead(long namespaceId, Caller caller, Consumer<byte @Nullable []> callback) {
             this.namespaceId = namespaceId;
-            this.remainingNanos = remainingNanos;
+            this.caller = caller;
             this.callback = callback;
         }
 
         void start(EntryReader reader) {
-            if (account.tryReserve(reader.getHeader().size())) {
+            long size = reader.getHeader().size();
+            if (!(size > OutputCheck.MAX_SMALL_MESSAGE_BYTES && caller.moveToBulkLoop()) && account.tryReserve(size)) {
                 reader.readValue(this::checkValue);
             } else {
                 finish(null);
@@ -207,7 +217,7 @@ public final class ActionCache {
                     blobs,
                     verifier,
                     createScope(namespaceId),
-                    remainingNanos,
+                    caller,
                     account,
                     isSaved -> finish(isSaved ? value : null));
             scheduleTimeout(check, CHECK_TIMEOUT_NANOS);

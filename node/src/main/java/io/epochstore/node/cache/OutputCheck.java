@@ -19,10 +19,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** Decides whether every blob to which an action result refers is saved, also those inside its output directories. */
 final class OutputCheck {
+    /** A larger result or listing is parsed on a bulk loop, if the caller can move. */
+    static final int MAX_SMALL_MESSAGE_BYTES = 256 << 10;
+
     private static final int MAX_CONCURRENT_READ_COUNT = 16;
 
     /** Bounds the memory of one listing, beyond what the budget allows. */
@@ -33,7 +35,7 @@ final class OutputCheck {
     private final OutputVerifier verifier;
     private final OutputVerifier.Scope scope;
     private final long deadlineNanos;
-    private final LongSupplier remainingNanos;
+    private final ActionCache.Caller caller;
     private final MemoryAccount account;
     private final Consumer<Boolean> callback;
     private final List<Blob> outputs = new ArrayList<>();
@@ -49,14 +51,14 @@ final class OutputCheck {
             BlobService blobs,
             OutputVerifier verifier,
             OutputVerifier.Scope scope,
-            LongSupplier remainingNanos,
+            ActionCache.Caller caller,
             MemoryAccount account,
             Consumer<Boolean> callback) {
         this.loop = loop;
         this.blobs = blobs;
         this.verifier = verifier;
         this.scope = scope;
-        this.remainingNanos = remainingNanos;
+        this.caller = caller;
         deadlineNanos = loop.readNanos() + ActionCache.CHECK_TIMEOUT_NANOS;
         this.account = account;
         this.callback = callback;
@@ -91,12 +93,15 @@ final class OutputCheck {
         if (hasFailed) {
             callback.accept(false);
         } else {
-            isVerificationExpired = verifier.verifyOutputs(scope, outputs, deadlineNanos, remainingNanos, callback);
+            isVerificationExpired =
+                    verifier.verifyOutputs(scope, outputs, deadlineNanos, caller::getRemainingNanos, callback);
         }
     }
 
     private void readListing(Listing listing) {
-        if (listing.size() > MAX_LISTING_BYTES || !tryReserveListing(listing.size())) {
+        if (listing.size() > MAX_LISTING_BYTES
+                || (listing.size() > MAX_SMALL_MESSAGE_BYTES && caller.moveToBulkLoop())
+                || !tryReserveListing(listing.size())) {
             hasFailed = true;
             return;
         }

@@ -178,9 +178,7 @@ public final class Gateway implements AutoCloseable {
         Router router = createRouter(loop, service);
         new EntryHandler(shard.entries(), actionCache, service.getBudget())
                 .addRoutes(router, config.createNamespacePolicy(Role.READ), config.createNamespacePolicy(Role.WRITE));
-        if (isBulk) {
-            grpc.addLoop(loop, service, actionCache);
-        }
+        grpc.addLoop(loop, service, actionCache, isBulk);
         return new HttpServer.Worker(loop.getNettyLoop(), router, service.getBudget());
     }
 

@@ -17,8 +17,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the gRPC connections of a gateway. One connection mixes small calls with large transfers and cannot change its thread,
- * so all are on the bulk loops, where they cannot delay small HTTP requests.
+ * Serves the gRPC connections of a gateway. They stay on the request loops, which also run the small calls. A large call
+ * moves to a bulk loop, and only its messages pass through the connection's loop.
  */
 final class GrpcEndpoint {
     private final @Nullable Authorizer authorizer;
@@ -26,6 +26,7 @@ final class GrpcEndpoint {
     private final LoadMeter load;
     private final WriteRegistry writes = new WriteRegistry();
     private final List<GrpcServer> servers = new ArrayList<>();
+    private final List<GrpcServer> bulkServers = new ArrayList<>();
 
     GrpcEndpoint(@Nullable Authorizer authorizer, RequestCounters counters, LoadMeter load) {
         this.authorizer = authorizer;
@@ -34,16 +35,18 @@ final class GrpcEndpoint {
     }
 
     /** Called before the port is open. */
-    void addLoop(NettyEventLoop loop, BlobService service, ActionCache actionCache) {
-        servers.add(new GrpcServer(
-                new GrpcServer.Config(
-                        loop,
-                        service.getBudget(),
-                        authorizer,
-                        HttpLimits.DEFAULTS.timeout(),
-                        counters::recordGrpcCall,
-                        load::recordTraffic),
-                () -> CacheServices.createRoutes(loop, service, actionCache, writes)));
+    void addLoop(NettyEventLoop loop, BlobService service, ActionCache actionCache, boolean isBulk) {
+        (isBulk ? bulkServers : servers)
+                .add(new GrpcServer(
+                        new GrpcServer.Config(
+                                loop,
+                                service.getBudget(),
+                                authorizer,
+                                HttpLimits.DEFAULTS.timeout(),
+                                counters::recordGrpcCall,
+                                load::recordTraffic),
+                        () -> CacheServices.createRoutes(loop, service, actionCache, writes),
+                        isBulk ? List.of() : bulkServers));
     }
 
     /** See {@link GrpcServer#acceptConnection}. Synchronized, so that simultaneous connections get different loops. */

@@ -10,6 +10,18 @@ import io.grpc.Status;
 
 /** {@code GetActionResult} and {@code UpdateActionResult}. Outputs are never inlined, which the API leaves to the server. */
 record ActionCacheHandler(ActionCache cache) {
+    private record Caller(GrpcCall<?> call) implements ActionCache.Caller {
+        @Override
+        public long getRemainingNanos() {
+            return call.getRemainingNanos(ActionCache.DEFAULT_CALLER_TIMEOUT_NANOS);
+        }
+
+        @Override
+        public boolean moveToBulkLoop() {
+            return call.moveToBulkLoop();
+        }
+    }
+
     void getResult(GetActionResultRequest request, GrpcCall<ActionResult> call) {
         ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
         Digest actionDigest = BlobId.parse(request.getActionDigest()).digest();
@@ -18,7 +30,7 @@ record ActionCacheHandler(ActionCache cache) {
                 .getResult(
                         instance.suffix(),
                         actionDigest,
-                        () -> call.getRemainingNanos(ActionCache.DEFAULT_CALLER_TIMEOUT_NANOS),
+                        new Caller(call),
                         result -> {
                             if (result == null) {
                                 call.sendStatus(Status.NOT_FOUND.withDescription(

@@ -41,6 +41,9 @@ record BatchHandler(BlobService service, CheckQueue checks) {
 
     /** An undecided blob is reported as missing, so that the client uploads it. Every other one is saved. */
     void findMissingBlobs(FindMissingBlobsRequest request, GrpcCall<FindMissingBlobsResponse> call) {
+        if (request.getBlobDigestsCount() > CheckQueue.MAX_UNQUEUED_DIGESTS && call.moveToBulkLoop()) {
+            return;
+        }
         ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
         BlobService namespace = selectService(request.getInstanceName(), call);
         List<BlobId> blobs =
@@ -106,8 +109,12 @@ record BatchHandler(BlobService service, CheckQueue checks) {
     void readBlobs(BatchReadBlobsRequest request, GrpcCall<BatchReadBlobsResponse> call) {
         ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
         List<SizedDigest> items = request.getDigestsList();
+        long byteCount = computeBatchBytes(items, SizedDigest::getSizeBytes) + (long) BYTES_PER_ITEM * items.size();
+        if (byteCount > GrpcLimits.MAX_SMALL_CALL_BYTES && call.moveToBulkLoop()) {
+            return;
+        }
         call.reserveMemory(
-                computeBatchBytes(items, SizedDigest::getSizeBytes) + (long) BYTES_PER_ITEM * items.size(),
+                byteCount,
                 () -> BatchRun.runOperations(
                         call,
                         items,

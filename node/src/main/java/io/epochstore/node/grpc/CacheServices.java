@@ -50,10 +50,11 @@ public final class CacheServices {
                 createForSingleRequest(CacheMethods.FIND_MISSING_BLOBS, Role.READ, batches::findMissingBlobs),
                 createForSingleRequest(CacheMethods.BATCH_READ_BLOBS, Role.READ, batches::readBlobs),
                 createForSingleRequest(CacheMethods.BATCH_UPDATE_BLOBS, Role.WRITE, batches::updateBlobs),
-                createForSingleRequest(
-                        CacheMethods.GET_TREE,
-                        Role.READ,
-                        (request, call) -> new TreeTraversal(service, request, call).readNextPage()),
+                createForSingleRequest(CacheMethods.GET_TREE, Role.READ, (request, call) -> {
+                    if (!call.moveToBulkLoop()) {
+                        new TreeTraversal(service, request, call).readNextPage();
+                    }
+                }),
                 createForSingleRequest(
                         CacheMethods.READ,
                         Role.READ,

@@ -34,6 +34,9 @@ final class ReadCall implements Download.Listener {
     static void startRead(EventLoop loop, BlobService service, ReadRequest request, GrpcCall<ReadResponse> call) {
         ResourceName name = ResourceName.parseReadName(request.getResourceName());
         ByteRange range = parseRange(request, name);
+        if (name.blob().size() > Limits.MAX_INLINE_BYTES && call.moveToBulkLoop()) {
+            return;
+        }
         if (name.isCompressed()) {
             ZstdLibrary.requireLibrary(loop);
         }

@@ -78,6 +78,9 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
         if (name == null) {
             nameText = message.getResourceName();
             name = ResourceName.parseWriteName(nameText);
+            if (isLargeWrite(name, message) && call.moveToBulkLoop()) {
+                return;
+            }
             service = selectService(service, name, call);
             messageOffset = Math.max(0, message.getWriteOffset());
             contentOffset = messageOffset;
@@ -129,6 +132,12 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
                 InstanceName.parsePermitted(name.instanceName(), call).namespaceName());
     }
 
+    /** A decoder that waits for further messages holds as much memory as a large transfer. */
+    private static boolean isLargeWrite(ResourceName name, WriteRequest firstMessage) {
+        return name.blob().size() > Limits.MAX_INLINE_BYTES
+                || (name.isCompressed() && !(firstMessage.getFinishWrite() && firstMessage.getWriteOffset() == 0));
+    }
+
     private void checkSequence(WriteRequest message) {
         if (isFinished) {
             throw ApiStatuses.createInvalidArgument("a message follows finish_write");
@@ -148,6 +157,10 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
         long size = resource.blob().size();
         if (isFinished && contentOffset == 0 && !resource.isCompressed() && data.size() <= Limits.MAX_INLINE_BYTES) {
             writeSmallBlob(resource.blob(), data);
+            return;
+        }
+        if (isFinished && contentOffset == 0 && resource.isCompressed() && size <= Limits.MAX_INLINE_BYTES) {
+            writeSmallBlob(resource.blob(), decodeSmallBlob(data, size));
             return;
         }
         call.reserveInputWindow(size);
@@ -173,6 +186,26 @@ final class WriteCall implements RequestListener<WriteRequest>, ResumableWrite.W
             onReserved.run();
         } else {
             call.reserveMemory(addedBytes, onReserved);
+        }
+    }
+
+    /** Stops once the content exceeds {@code size}. The decoder is closed before another call runs, and so needs no reservation. */
+    private ByteString decodeSmallBlob(ByteString data, long size) {
+        ZstdLibrary.requireLibrary(loop);
+        windowScanner.scanData(data);
+        ContentDecoder smallDecoder = new ZstdDecoder(size);
+        try {
+            smallDecoder.setInput(data);
+            ByteString content = ByteString.EMPTY;
+            ByteString part;
+            do {
+                part = smallDecoder.readContent();
+                content = content.concat(part);
+            } while (!part.isEmpty() && content.size() <= size);
+            call.reserveMemoryNow(content.size());
+            return content;
+        } finally {
+            smallDecoder.close();
         }
     }
 
