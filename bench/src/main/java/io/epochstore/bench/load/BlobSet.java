@@ -148,6 +148,7 @@ public final class BlobSet {
                     instances.get(index).loop(),
                     streamBlobs(index).limit(maxCountPerInstance).iterator(),
                     concurrency,
+                    instances.get(index).driver() instanceof HttpDriver,
                     (blob, onDone) -> {
                         // On a dead cluster each read would take its whole timeout, and the result is already decided.
                         if (lostCount.get() > MAX_RETRIED_FAILURES) {
