@@ -25,20 +25,14 @@ public final class ThreadPriority {
      */
     private static final boolean USES_IDLE_POLICY = Boolean.getBoolean("epochstore.bulk.idle");
 
-    private static final long YIELD_INTERVAL_NANOS = 200_000;
-
     /** Set only on the threads that have a low priority. */
-    private static final ThreadLocal<@Nullable YieldTimer> YIELD_TIMER = new ThreadLocal<>();
-
-    private static final class YieldTimer {
-        long lastYieldNanos = System.nanoTime();
-    }
+    private static final ThreadLocal<@Nullable YieldPacer> YIELD_PACER = new ThreadLocal<>();
 
     private ThreadPriority() {}
 
     /** Cannot be undone, and the threads that this one starts inherit it. */
     public static void lowerCurrentThread() {
-        YIELD_TIMER.set(new YieldTimer());
+        YIELD_PACER.set(new YieldPacer(System.nanoTime()));
         if (SET_PRIORITY.isSupported()) {
             SET_PRIORITY.call(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE, 0, 0);
         }
@@ -62,10 +56,14 @@ public final class ThreadPriority {
      */
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     public static void yieldCpu() {
-        YieldTimer timer = YIELD_TIMER.get();
-        if (timer != null && System.nanoTime() - timer.lastYieldNanos >= YIELD_INTERVAL_NANOS) {
+        YieldPacer pacer = YIELD_PACER.get();
+        if (pacer == null) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        if (pacer.isDue(startNanos)) {
             Thread.yield();
-            timer.lastYieldNanos = System.nanoTime();
+            pacer.recordYield(startNanos, System.nanoTime());
         }
     }
 

@@ -1,0 +1,14 @@
+# Large transfers timed out while other JVMs started
+
+- **Found by** `large.json` over gRPC, scaled to 5 nodes, 500 blobs and 120 operations a second on 3 CPUs.
+- **Symptom.** 38 operations missed their deadlines in the 5 s in which two added nodes started on the same CPUs. The worst p99 of small GETs was 4.6 s.
+- **Causes.** All gRPC calls ran on the bulk loops, at nice 10. Those yield every 200 µs, and Linux 7.3 charges a yield the rest of the time slice, scaled by the thread's weight.
+  Beside two busy threads on one CPU, a test program at nice 10 got 5.1% of it without yields and **0.43%** with them; a yield took 52 ms. [bulk-transfers](../bulk-transfers.md) had measured half the share.
+- **Fix.** Small calls run [on the request loops](../grpc-data-path.md). After a yield of over 20 ms, a thread does not yield for 9 times as long. A node loads its gRPC classes at normal priority.
+- **Cost.** While such threads saturate the CPUs, a small request can again wait for a scheduler tick behind a transfer.
+- **Tests.** `YieldPacerTest`, and `GrpcServerTest.passesEveryMessageToTheLoopOfItsCall`.
+
+| One run each | Failed | Worst p99 of small GETs; PUTs (ms) | p99 of large GETs (ms) |
+|---|---|---|---|
+| Before | 38 | 4,555; 3,555 | 3,916 |
+| Small calls on the request loops | 5, all large | 447; 132 | 3,670 |
