@@ -88,10 +88,13 @@ public final class GrpcServer {
                 config.loop().execute(this::runHandoffs);
             } else if (pendingHandoffs.size() == 1) {
                 // The loop's workers have a low priority, and on busy CPUs would take seconds to load the classes.
-                Thread.ofPlatform().name("grpc-loader").daemon().start(() -> config.loop().runGuarded(() -> {
-                    loadDispatcher();
-                    config.loop().execute(this::runHandoffs);
-                }));
+                Thread.ofPlatform()
+                        .name("grpc-loader")
+                        .daemon()
+                        .start(() -> config.loop().runGuarded(() -> {
+                            loadDispatcher();
+                            config.loop().execute(this::runHandoffs);
+                        }));
             }
         });
     }

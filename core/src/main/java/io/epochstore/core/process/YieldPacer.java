@@ -30,6 +30,8 @@ final class YieldPacer {
     void recordYield(long startNanos, long endNanos) {
         long yieldNanos = endNanos - startNanos;
         nextYieldNanos = endNanos
-                + (yieldNanos > MAX_BRIEF_YIELD_NANOS ? Math.min(PAUSE_FACTOR * yieldNanos, MAX_PAUSE_NANOS) : INTERVAL_NANOS);
+                + (yieldNanos > MAX_BRIEF_YIELD_NANOS
+                        ? Math.min(PAUSE_FACTOR * yieldNanos, MAX_PAUSE_NANOS)
+                        : INTERVAL_NANOS);
     }
 }
