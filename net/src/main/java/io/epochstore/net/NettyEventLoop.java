@@ -132,6 +132,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         pollPacer.setIntervalNanos(intervalNanos);
     }
 
+    /** As {@link #setPollInterval}, at any rate and also while callers wait for their responses. May be called from any thread. */
+    public void setSaturationPollInterval(long intervalNanos) {
+        pollPacer.setSaturationIntervalNanos(intervalNanos);
+    }
+
     /** Called on the loop, for each request that it serves. */
     void recordRequest() {
         openLoopDetector.recordRequest();

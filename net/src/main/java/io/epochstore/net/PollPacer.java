@@ -17,6 +17,7 @@ final class PollPacer {
     private final OpenLoopDetector detector;
     private long intervalNanos;
     private long lastPollNanos;
+    private volatile long saturationIntervalNanos;
 
     PollPacer(OpenLoopDetector detector) {
         this.detector = detector;
@@ -27,15 +28,21 @@ final class PollPacer {
         intervalNanos = Math.min(newIntervalNanos, MAX_INTERVAL_NANOS);
     }
 
+    /** Sets an interval that applies to any callers, or 0. May be called from any thread. */
+    void setSaturationIntervalNanos(long newIntervalNanos) {
+        saturationIntervalNanos = Math.min(newIntervalNanos, MAX_INTERVAL_NANOS);
+    }
+
     boolean isEnabled() {
-        return intervalNanos > 0;
+        return intervalNanos > 0 || saturationIntervalNanos > 0;
     }
 
     /** Called when the loop has no work left. Returns 0 if it should wait for its next event as usual. */
     long computeSleepNanos(long nowNanos, long wallClockMillis) {
         boolean isPacing = detector.getIndependentRate(wallClockMillis) * intervalNanos
                 >= TimeUnit.MILLISECONDS.toNanos(MIN_BATCH_REQUEST_COUNT);
-        long sleepNanos = isPacing ? Math.clamp(lastPollNanos + intervalNanos - nowNanos, 0, intervalNanos) : 0;
+        long periodNanos = Math.max(isPacing ? intervalNanos : 0, saturationIntervalNanos);
+        long sleepNanos = Math.clamp(lastPollNanos + periodNanos - nowNanos, 0, periodNanos);
         lastPollNanos = nowNanos + sleepNanos;
         return sleepNanos;
     }

@@ -37,6 +37,12 @@ class PollPacerTest {
     }
 
     @Test
+    void saturationIntervalAlsoPacesCallersThatWait() {
+        pacer.setSaturationIntervalNanos(MILLI_NANOS);
+        assertThat(measureSleepShare(_ -> 1)).isGreaterThan(0.9);
+    }
+
+    @Test
     void stopsPacingWhenIdle() {
         measureSleepShare(createOpenLoop(10_000));
         assertThat(measureSleepShare(_ -> 0)).isZero();

@@ -1,6 +1,7 @@
 package io.epochstore.cli.server;
 
 import io.epochstore.core.process.CFunction;
+import io.epochstore.core.process.SchedulerSample;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,14 +31,11 @@ final class CompilerPriority {
     private static final double BACKLOG_SHARE = 0.8;
     private static final int BACKLOG_SAMPLE_COUNT = 3;
 
-    /** What the kernel has counted for the thread at {@code timeNanos}. */
-    record Sample(long timeNanos, long runNanos, long waitNanos) {}
-
-    private Sample lastSample;
+    private SchedulerSample lastSample;
     private int backlogSampleCount;
     private boolean isLow;
 
-    CompilerPriority(Sample firstSample) {
+    CompilerPriority(SchedulerSample firstSample) {
         lastSample = firstSample;
     }
 
@@ -64,14 +62,14 @@ final class CompilerPriority {
     }
 
     /** Returns whether the thread should have the low priority from now on. */
-    boolean recordSample(Sample sample) {
-        long busyNanos = sample.runNanos - lastSample.runNanos + sample.waitNanos - lastSample.waitNanos;
-        double busyShare = (double) busyNanos / (sample.timeNanos - lastSample.timeNanos);
+    boolean recordSample(SchedulerSample sample) {
+        long busyNanos = sample.runNanos() - lastSample.runNanos() + sample.waitNanos() - lastSample.waitNanos();
+        double busyShare = (double) busyNanos / (sample.timeNanos() - lastSample.timeNanos());
         lastSample = sample;
         backlogSampleCount = busyShare >= BACKLOG_SHARE ? backlogSampleCount + 1 : 0;
         isLow = isLow
                 ? backlogSampleCount < BACKLOG_SAMPLE_COUNT
-                : busyShare < IDLE_SHARE && sample.runNanos >= WARM_UP_CPU_TIME.toNanos();
+                : busyShare < IDLE_SHARE && sample.runNanos() >= WARM_UP_CPU_TIME.toNanos();
         return isLow;
     }
 
@@ -79,11 +77,6 @@ final class CompilerPriority {
     static void setNiceValue(Path taskDirectory, int niceValue) {
         int threadId = Integer.parseInt(taskDirectory.getFileName().toString());
         new CFunction("setpriority").call(PRIO_PROCESS, threadId, niceValue, 0, 0);
-    }
-
-    static Sample readSample(Path taskDirectory) throws IOException {
-        String[] fields = Files.readString(taskDirectory.resolve("schedstat")).split(" ", -1);
-        return new Sample(System.nanoTime(), Long.parseLong(fields[0]), Long.parseLong(fields[1]));
     }
 
     /** The nice value is field 19 of {@code stat}, whose field 2 is the name in parentheses. */
@@ -95,11 +88,11 @@ final class CompilerPriority {
 
     private static void controlThread(Path taskDirectory) throws IOException, InterruptedException {
         int normalNiceValue = readNiceValue(taskDirectory);
-        var priority = new CompilerPriority(readSample(taskDirectory));
+        var priority = new CompilerPriority(SchedulerSample.read(taskDirectory));
         while (normalNiceValue < LOW_NICE_VALUE) {
             Thread.sleep(SAMPLE_INTERVAL);
             boolean wasLow = priority.isLow;
-            if (priority.recordSample(readSample(taskDirectory)) != wasLow) {
+            if (priority.recordSample(SchedulerSample.read(taskDirectory)) != wasLow) {
                 setNiceValue(taskDirectory, wasLow ? normalNiceValue : LOW_NICE_VALUE);
             }
         }

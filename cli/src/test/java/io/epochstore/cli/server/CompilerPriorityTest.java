@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.epochstore.common.Polling;
+import io.epochstore.core.process.SchedulerSample;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -15,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class CompilerPriorityTest {
-    private CompilerPriority.Sample sample = new CompilerPriority.Sample(0, 0, 0);
+    private SchedulerSample sample = new SchedulerSample(0, 0, 0, 0);
     private final CompilerPriority priority = new CompilerPriority(sample);
 
     @Test
@@ -67,10 +68,11 @@ class CompilerPriorityTest {
     private List<Boolean> recordSeconds(int count, double runShare, double waitShare) {
         List<Boolean> results = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            sample = new CompilerPriority.Sample(
+            sample = new SchedulerSample(
                     sample.timeNanos() + 1_000_000_000,
                     sample.runNanos() + (long) (runShare * 1e9),
-                    sample.waitNanos() + (long) (waitShare * 1e9));
+                    sample.waitNanos() + (long) (waitShare * 1e9),
+                    0);
             results.add(priority.recordSample(sample));
         }
         return results;
@@ -78,7 +80,7 @@ class CompilerPriorityTest {
 
     private static long readRunNanos(Path taskDirectory) {
         try {
-            return CompilerPriority.readSample(taskDirectory).runNanos();
+            return SchedulerSample.read(taskDirectory).runNanos();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -55,6 +55,9 @@ public final class Gateway implements AutoCloseable {
      */
     private static final Duration CACHE_LOAD_TIMEOUT = Duration.ofSeconds(30);
 
+    /** Answers each request at once also on saturated CPUs, which lowers the peak rate. See {@code journal/small-front-ends.md}. */
+    private static final boolean IS_PACING_DISABLED = Boolean.getBoolean("epochstore.gateway.unpaced");
+
     private record Shard(NettyEventLoop loop, ProtocolClient client, EntryClient entries) {}
 
     private final GatewayConfig config;
@@ -172,6 +175,15 @@ public final class Gateway implements AutoCloseable {
                 isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(),
                 new HotBlobCache(limits.smallCacheBytes(), () -> loop.readNanos() / HotBlobCache.LIFETIME_NANOS),
                 isBulk);
+        if (!isBulk && !IS_PACING_DISABLED) {
+            boolean pacesReplica = servicesByLoop.isEmpty();
+            loop.execute(() -> SaturationPacer.startControl(loop, service::getSmallOperationCount, intervalNanos -> {
+                loop.setSaturationPollInterval(intervalNanos);
+                if (pacesReplica) {
+                    replica.pollIntervalSetter().accept(intervalNanos);
+                }
+            }));
+        }
         servicesByLoop.put(loop.getNettyLoop(), service);
 
         var actionCache = new ActionCache(shard.entries(), service);

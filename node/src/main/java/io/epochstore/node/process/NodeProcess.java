@@ -182,7 +182,7 @@ public final class NodeProcess implements AutoCloseable {
         Gateway gateway = resources.addResource(new Gateway(
                 gatewayConfig,
                 replica,
-                new LocalReplica(loop, replica, store.getStore().getContentPreparer()),
+                new LocalReplica(loop, replica, store.getStore().getContentPreparer(), loop::setSaturationPollInterval),
                 entries.getLocalEntries(),
                 this::handleUncaughtException));
         cacheHandler.attachCache(gateway.getChunkCache());

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -58,6 +59,7 @@ public final class BlobService {
     private final GatewayTraffic traffic;
     private final Supplier<NamespaceTable> namespaces;
     private final Semaphore streamingSlots;
+    private final LongAdder smallOperationCount;
 
     /**
      * Creates a service.
@@ -89,6 +91,7 @@ public final class BlobService {
         checkMemory = new CheckMemory(loop, memoryBytes / 3);
         namespaces = resources.namespaces();
         streamingSlots = new Semaphore(MAX_STREAMED_UPLOAD_COUNT);
+        smallOperationCount = new LongAdder();
     }
 
     private BlobService(BlobService original, String namespaceName) {
@@ -108,6 +111,7 @@ public final class BlobService {
         checkMemory = original.checkMemory;
         namespaces = original.namespaces;
         streamingSlots = original.streamingSlots;
+        smallOperationCount = original.smallOperationCount;
     }
 
     /** Returns a view that shares all state, and whose writes, checks and listings use the namespace {@code name}. */
@@ -147,6 +151,11 @@ public final class BlobService {
     /** See {@link ProtocolClient#listBlobs}. */
     public void listBlobs(@Nullable Digest afterDigest, int maxCount, Consumer<ListResult> callback) {
         client.listBlobs(afterDigest, maxCount, callback);
+    }
+
+    /** Returns the number of reads so far that may have been small, and of small writes. */
+    public long getSmallOperationCount() {
+        return smallOperationCount.sum();
     }
 
     /** Returns the budget of the transfers, to which the transports on this loop charge their own buffers. */
@@ -190,6 +199,7 @@ public final class BlobService {
     /** Returns the whole blob from the loop's cache, and counts a read of {@code range}, or else returns null. */
     @Nullable
     Payload findSmallBlob(Digest digest, ByteRange range) {
+        smallOperationCount.increment();
         byte[] content = isPurged(digest) ? null : smallBlobs.findBlob(digest);
         if (content == null) {
             return null;
@@ -249,6 +259,7 @@ public final class BlobService {
 
     /** Saves content that is in memory as a whole, which it borrows. It is hashed on the loop, and so should be small. */
     public void writeBlob(UploadRequest request, Payload content, Consumer<PutResult> callback) {
+        smallOperationCount.increment();
         Digest digest = Digest.compute(content);
         Failed mismatch = request.findMismatch(digest, content.getLength());
         if (mismatch == null) {

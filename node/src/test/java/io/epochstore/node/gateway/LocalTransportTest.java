@@ -48,7 +48,7 @@ class LocalTransportTest implements WritePreparer {
             scheduler.createLoop(),
             (_, _, request, _, _) -> remoteRequests.add(request),
             LOCAL_NODE,
-            new LocalReplica(replicaLoop, this::handleRequest, this));
+            new LocalReplica(replicaLoop, this::handleRequest, this, _ -> {}));
 
     @Override
     public int getBlockOffset(long size, long offset) {
