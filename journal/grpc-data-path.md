@@ -1,5 +1,7 @@
 # The data path of gRPC
 
+This is the work on grpc-java's server, which [grpc-transport](grpc-transport.md) has replaced.
+
 ## Problem
 
 With TLS on 4 server CPUs, a uniform 1 MiB GET over gRPC cost 4,100 µs of server CPU time against the best peer's 1,570, a PUT 21 ms against 7.9,

@@ -12,7 +12,7 @@ Each would duplicate or bypass something that the gateway has.
 |---|---|---|
 | A port of its own | The usual use of grpc-java | Released configurations put nodes at ports 7410, 7412 and so on, so no default is free. It needs a second handshake thread, SYN filter, connection limit and firewall rule |
 | HTTP/2 connections of the HTTP port, handed to grpc-java (chosen) | All of those are shared | grpc-java cannot adopt a connection, so a listener without a socket presents it as accepted |
-| gRPC's framing directly on Netty's HTTP/2 codec | No copies, and exact accounting | A protocol implementation to maintain. Not built |
+| gRPC's framing directly on Netty's HTTP/2 codec | No copies, and exact accounting | A protocol implementation to maintain. Built later: [grpc-transport](grpc-transport.md) replaces this entry's server, threads and accounting |
 
 ALPN prefers HTTP/1.1, because curl and the JDK's client offer both protocols and must keep getting the HTTP API. The first four bytes of a
 connection then decide, with or without TLS.

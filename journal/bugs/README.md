@@ -293,6 +293,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [stalled-small-uploads-block-writes](stalled-small-uploads-block-writes.md)
 - [stalled-spool-hangs-downloads](stalled-spool-hangs-downloads.md)
 - [wiped-gateway-gets-no-map](wiped-gateway-gets-no-map.md)
+- [yielding-starves-large-transfers](yielding-starves-large-transfers.md)
 - [zstd-later-frame-refused](zstd-later-frame-refused.md)
 - [zstd-library-failure-stops-node](zstd-library-failure-stops-node.md)
 - [zstd-uploads-deadlock-on-memory](zstd-uploads-deadlock-on-memory.md)

@@ -6,3 +6,5 @@
 - **Fix.** `FrameSplitter` copies each frame into a buffer of its own. A call is charged for each frame and its objects until the message is delivered, also while it asks for none.
 - **Cost.** One copy of all gRPC input; its time was not measured.
 - **Test.** `FrameSplitterTest`.
+
+The [present server](../grpc-transport.md) keeps neither the stream of a refused call nor a receive buffer, and replaces the classes of this fix. `GrpcConnectionTest` and `FrameSplitterTest` cover both.

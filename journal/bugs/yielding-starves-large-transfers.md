@@ -4,7 +4,7 @@
 - **Symptom.** 38 operations missed their deadlines in the 5 s in which two added nodes started on the same CPUs. The worst p99 of small GETs was 4.6 s.
 - **Causes.** All gRPC calls ran on the bulk loops, at nice 10. Those yield every 200 µs, and Linux 7.3 charges a yield the rest of the time slice, scaled by the thread's weight.
   Beside two busy threads on one CPU, a test program at nice 10 got 5.1% of it without yields and **0.43%** with them; a yield took 52 ms. [bulk-transfers](../bulk-transfers.md) had measured half the share.
-- **Fix.** Small calls run [on the request loops](../grpc-data-path.md). After a yield of over 20 ms, a thread does not yield for 9 times as long. A node loads its gRPC classes at normal priority.
+- **Fix.** Small calls run [on the request loops](../grpc-transport.md). After a yield of over 20 ms, a thread does not yield for 9 times as long. A node loads its gRPC classes at normal priority.
 - **Cost.** While such threads saturate the CPUs, a small request can again wait for a scheduler tick behind a transfer.
 - **Tests.** `YieldPacerTest`, and `GrpcServerTest.passesEveryMessageToTheLoopOfItsCall`.
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends one connection's frames in batches: those of one iteration of the loop, up to {@link #BATCH_BYTES}. The next batch is formed once
- * the socket has taken the last. Confined to the loop. See {@code journal/grpc-data-path.md}.
+ * the socket has taken the last. Confined to the loop. See {@code journal/grpc-transport.md}.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 final class ConnectionOutput {
