@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -16,7 +18,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Hands out loopback ports in ascending order. */
 public final class PortAllocator implements AutoCloseable {
-    /** Automatic ports stay below the kernel's ephemeral range, so that no outgoing connection takes one. */
+    /** Automatic ports stay below the kernel's default ephemeral range. For any other range, {@link #tryHoldPort} protects them. */
     private static final int FIRST_AUTOMATIC_PORT = 20_000;
 
     private static final int BLOCK_SIZE = 64;
@@ -25,6 +27,7 @@ public final class PortAllocator implements AutoCloseable {
     /** A socket bound to the first port of a block keeps other launchers out of it, also while a process is down. */
     private final List<ServerSocket> reservations = new ArrayList<>();
 
+    private final List<Socket> heldPorts = new ArrayList<>();
     private final Set<Integer> excludedPorts = new HashSet<>();
     private final boolean isAutomatic;
     private int nextPort;
@@ -58,7 +61,7 @@ public final class PortAllocator implements AutoCloseable {
             if (nextPort > 0xffff) {
                 throw new ToolException("no free port is left below 65536; choose a lower base port");
             }
-            if (!excludedPorts.contains(nextPort) && isFree(nextPort)) {
+            if (!excludedPorts.contains(nextPort) && isFree(nextPort) && (!isAutomatic || tryHoldPort(nextPort))) {
                 ports.add(nextPort);
             }
             nextPort++;
@@ -69,6 +72,22 @@ public final class PortAllocator implements AutoCloseable {
     static boolean isFree(int port) {
         try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
                 var _ = new DatagramSocket(port, InetAddress.getLoopbackAddress())) {
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
+    }
+
+    /**
+     * Binds a socket that does not listen to {@code port}. Linux then gives the port to no outgoing connection, also while its
+     * process is down, but a server with {@code SO_REUSEADDR} can still listen on it.
+     */
+    private boolean tryHoldPort(int port) {
+        var socket = new Socket();
+        heldPorts.add(socket);
+        try {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
             return true;
         } catch (IOException e) {
             return false;
@@ -95,6 +114,9 @@ public final class PortAllocator implements AutoCloseable {
         try {
             for (ServerSocket reservation : reservations) {
                 reservation.close();
+            }
+            for (Socket socket : heldPorts) {
+                socket.close();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,5 +1,6 @@
 package io.epochstore.cli.training;
 
+import io.epochstore.bench.BenchException;
 import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.load.BlobSet;
@@ -13,6 +14,7 @@ import io.epochstore.bench.run.Protocol;
 import io.epochstore.bench.workload.Phase;
 import io.epochstore.bench.workload.Workload;
 import io.epochstore.bench.workload.WorkloadParser;
+import io.epochstore.common.Polling;
 import io.epochstore.core.runtime.EventLoop;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -70,7 +72,7 @@ final class TrainingLoad implements AutoCloseable {
         loop = generator.getInstances().getFirst().loop();
         LoadContext context =
                 LoadContext.create(workload, SHAPES.indexOf(shape), generator.getInstances(), Share.WHOLE);
-        new BlobSet(context).writePreload();
+        Polling.waitUntil("the first blobs to be written", TrainingCluster.STEP_TIMEOUT, () -> tryPreload(context));
         runner = new OperationRunner(context, 0, clock, new LoadRecorder(0, 1, new ProblemLog()));
     }
 
@@ -87,6 +89,17 @@ final class TrainingLoad implements AutoCloseable {
     @Override
     public void close() {
         generator.close();
+    }
+
+    /** New servers on few CPUs can miss all attempts of a write. */
+    private static boolean tryPreload(LoadContext context) {
+        try {
+            new BlobSet(context).writePreload();
+            return true;
+        } catch (BenchException e) {
+            System.err.println(e.getMessage());
+            return false;
+        }
     }
 
     private static Workload createWorkload(boolean hasLargeBlobs, int preloadCount) {
