@@ -36,7 +36,11 @@ public record TagKey(long word0, long word1, long word2, long word3) {
         return "TagKey[secret]";
     }
 
-    private byte[] deriveBlobKey(Digest digest) {
+    private record KeyedMac(TagKey key, Mac mac) {}
+private static final ThreadLocal<KeyedMac> MAC = new ThreadLocal<>();
+private byte[] deriveBlobKey(Digest digest) {
+KeyedMac cached = MAC.get();
+if (cached != null && cached.key == this && io.epochstore.core.process.Proto.isOn(1)) return Arrays.copyOf(cached.mac.doFinal(digest.toBytes()), Gmac.KEY_BYTES);
         ByteBuffer key = ByteBuffer.allocate(4 * Long.BYTES)
                 .putLong(word0)
                 .putLong(word1)
@@ -45,7 +49,8 @@ public record TagKey(long word0, long word1, long word2, long word3) {
         try {
             Mac mac = Mac.getInstance(DERIVATION_ALGORITHM);
             mac.init(new SecretKeySpec(key.array(), DERIVATION_ALGORITHM));
-            return Arrays.copyOf(mac.doFinal(digest.toBytes()), Gmac.KEY_BYTES);
+            MAC.set(new KeyedMac(this, mac));
+return Arrays.copyOf(mac.doFinal(digest.toBytes()), Gmac.KEY_BYTES);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK has no HMAC-SHA-256 provider", e);
         }
