@@ -77,7 +77,7 @@ final class BodyReader {
         channel.config().setAllocator(newBytes > 0 ? AlignedBuffers.BULK_ALLOCATOR : previousAllocator);
         expectedBytes = newBytes;
         if (channel.config().getRecvByteBufAllocator() instanceof Allocator allocator) {
-            allocator.bulkReadBytes = Math.min(newBytes, io.epochstore.core.process.Proto.isOn(16) ? 1040 << 10 : MAX_BULK_READ_BYTES);
+            allocator.bulkReadBytes = Math.min(newBytes, MAX_BULK_READ_BYTES);
         }
         if (!isReading || newBytes == 0) {
             threshold.setMissingBytes(channel, newBytes);

@@ -41,7 +41,7 @@ final class LoopAssignment {
     void recordExchangeEnd() {
         consecutiveTransferCount = isBulkExchange ? Math.min(consecutiveTransferCount + 1, STICKY_TRANSFER_COUNT) : 0;
         isBulkExchange = false;
-        if (consecutiveTransferCount < STICKY_TRANSFER_COUNT || io.epochstore.core.process.Proto.isOn(2048)) {
+        if (consecutiveTransferCount < STICKY_TRANSFER_COUNT) {
             targetLoop = requestLoop;
         }
     }

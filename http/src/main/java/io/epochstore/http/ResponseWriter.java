@@ -80,7 +80,7 @@ final class ResponseWriter {
         };
         SealedRange sealed = content.findSealedRange();
         if (sealed == null || isEncrypted) {
-            int pieceCount = isEncrypted && !io.epochstore.core.process.Proto.isOn(4) ? MAX_PIECES_PER_CHUNK : 1;
+            int pieceCount = isEncrypted ? MAX_PIECES_PER_CHUNK : 1;
             int pieceBytes = Math.max(MIN_PIECE_BYTES, Math.ceilDiv(content.getLength(), pieceCount));
             writePieces(content.toRetainedBuffer(), pieceBytes, onEnded);
         } else if (trackWrite(channel.writeAndFlush(new RangeRegion(sealed.range())), 0, onEnded)) {

@@ -461,9 +461,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             lastWrite = writeContext.write(part);
         } while (byteCount < MIN_REPORTED_BYTES && !output.isEmpty());
         int sentBytes = byteCount;
-        if (io.epochstore.core.process.Proto.isOn(8) && relay != null && this instanceof ServerConnection && unsentByteCount == sentBytes) {
-lastWrite.addListener(_ -> ((io.netty.channel.SingleThreadEventLoop) loop.getNettyLoop()).lazyExecute(() -> addUnsentBytes(-sentBytes)));
-} else lastWrite.addListener(_ -> runOnLoop(() -> addUnsentBytes(-sentBytes)));
+        lastWrite.addListener(_ -> runOnLoop(() -> addUnsentBytes(-sentBytes)));
         return byteCount;
     }
 

@@ -91,7 +91,7 @@ final class PieceWriter extends ChannelOutboundHandlerAdapter {
                 && buffer.isDirect()
                 && buffer.readableBytes() > Limits.MAX_INLINE_BYTES) {
             hasUnflushedPieces = true;
-            while (buffer.readableBytes() > PIECE_BYTES && !(io.epochstore.core.process.Proto.isOn(2) && context.alloc() == io.epochstore.core.process.AlignedBuffers.BULK_ALLOCATOR)) {
+            while (buffer.readableBytes() > PIECE_BYTES) {
                 context.write(buffer.readRetainedSlice(PIECE_BYTES));
             }
         }

@@ -37,8 +37,6 @@ final class ReceiveAllocator extends AdaptiveRecvByteBufAllocator {
 
     private final class LimitedHandle extends DelegatingHandle implements ExtendedHandle {
         private final ExtendedHandle adaptiveHandle;
-private boolean isBulk;
-@Override public void reset(io.netty.channel.ChannelConfig config) { isBulk = config.getAllocator() == io.epochstore.core.process.AlignedBuffers.BULK_ALLOCATOR; super.reset(config); }
 
         LimitedHandle(ExtendedHandle adaptiveHandle) {
             super(adaptiveHandle);
@@ -48,7 +46,7 @@ private boolean isBulk;
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
             ThreadPriority.yieldCpu();
-            return allocator.ioBuffer(Math.min(io.epochstore.core.process.Proto.isOn(16) && isBulk && guess() >= 128 << 10 ? 1040 << 10 : guess(), readLimit.getAsInt() == MAX_READ_BYTES && isBulk ? 1040 << 10 : readLimit.getAsInt()));
+            return allocator.ioBuffer(Math.min(guess(), readLimit.getAsInt()));
         }
 
         @Override

@@ -22,7 +22,7 @@ public final class ReceiveThreshold {
 
     /** Called after each round of reads, since a threshold above the missing bytes would never be reached. */
     public void setMissingBytes(Channel channel, int missingBytes) {
-        awaitAllBytes(channel, Math.min(missingBytes, (io.epochstore.core.process.Proto.isOn(128) ? 1 << 20 : MAX_BYTES) + MARGIN_BYTES));
+        awaitAllBytes(channel, Math.min(missingBytes, MAX_BYTES + MARGIN_BYTES));
     }
 
     /** As {@link #setMissingBytes}, for a single wake-up. The kernel enlarges the socket's buffer to hold that much. */

@@ -57,7 +57,7 @@ public final class ThreadPriority {
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     public static void yieldCpu() {
         YieldPacer pacer = YIELD_PACER.get();
-        if (pacer == null || Proto.isOn(64)) {
+        if (pacer == null) {
             return;
         }
         long startNanos = System.nanoTime();

@@ -200,7 +200,7 @@ public final class ChunkCache {
         if (entry == null) {
             int length = (int) Math.min(Limits.CHUNK_BYTES, blobSize - (long) key.chunkIndex * Limits.CHUNK_BYTES);
             int readerCount = demand.getCount(key.digest, nowNanos);
-            if (io.epochstore.core.process.Proto.isOn(32) || readerCount < MIN_DEMAND || !tryReserve(length, readerCount, nowNanos)) {
+            if (readerCount < MIN_DEMAND || !tryReserve(length, readerCount, nowNanos)) {
                 return null;
             }
             entry = new Entry(blobSize, length);

@@ -122,7 +122,6 @@ final class LinuxFile implements DiskFile {
     private volatile int directDescriptor = NOT_OPENED;
 
     private boolean bypassesCache;
-private volatile MemorySegment mapping;
 
     /** The same file for {@code sendfile}, open while ranges are read. */
     private volatile @Nullable SharedChannel sharedChannel;
@@ -260,36 +259,20 @@ private volatile MemorySegment mapping;
      */
     @Override
     public ByteBuf readToBuffer(long position, byte[] header, int length) throws IOException {
-        boolean isFirstMiss = !io.epochstore.core.process.Proto.isOn(256) && length >= MIN_DIRECT_PART_BYTES
+        boolean isFirstMiss = length >= MIN_DIRECT_PART_BYTES
                 && !isCached(position, header.length + length)
-                && (io.epochstore.core.process.Proto.isOn(512) || !RECENT_MISSES.recordMiss(path, position));
+                && !RECENT_MISSES.recordMiss(path, position);
         ByteBuf content = isFirstMiss ? tryReadDirectToBuffer(position, header, length) : null;
         if (content == null) {
             content = tryReadToBuffer(position, header, length, 0);
         }
         // The general method completes a short read, or throws the error.
-        if (io.epochstore.core.process.Proto.isOn(1024)) LibC.POSIX_FADVISE.call(descriptor, position - 4096, length + 16384, FADV_DONTNEED, 0);
-return content != null ? content : DiskFile.super.readToBuffer(position, header, length);
+        return content != null ? content : DiskFile.super.readToBuffer(position, header, length);
     }
 
     @Override
     public @Nullable ByteBuf tryReadCachedToBuffer(long position, byte[] header, int length) {
-        if (io.epochstore.core.process.Proto.isOn(4096 | 8192)) {
-MemorySegment whole = mapping;
-if (whole == null) {
-try (var channel = java.nio.channels.FileChannel.open(path)) {
-long size = channel.size();
-long address = mapFile(size);
-whole = mapping = MemorySegment.ofAddress(address).reinterpret(size);
-} catch (IOException e) { return null; }
-}
-if (position + header.length + length <= whole.byteSize()) {
-MemorySegment.copy(whole, ValueLayout.JAVA_BYTE, position, header, 0, header.length);
-ByteBuffer bytes = whole.asSlice(position + header.length, length).asByteBuffer();
-return io.epochstore.core.process.Proto.isOn(4096) ? Unpooled.wrappedBuffer(bytes) : AlignedBuffers.BULK_ALLOCATOR.directBuffer(length, length).writeBytes(bytes);
-}
-}
-return tryReadToBuffer(position, header, length, nonBlockingReadFlags);
+        return tryReadToBuffer(position, header, length, nonBlockingReadFlags);
     }
 
     /** Each read opens its own descriptor, since a second one for every open segment would count toward the process's limit. */
@@ -315,15 +298,7 @@ return tryReadToBuffer(position, header, length, nonBlockingReadFlags);
         }
     }
 
-    private long mapFile(long size) {
-try {
-var word = ValueLayout.JAVA_LONG;
-var linker = java.lang.foreign.Linker.nativeLinker();
-return (long) linker.downcallHandle(linker.defaultLookup().find("mmap").orElseThrow(), java.lang.foreign.FunctionDescriptor.of(word, word, word, word, word, word, word)).invokeExact(0L, size, 1L, 1L, (long) descriptor, 0L);
-} catch (Throwable e) { throw new IllegalStateException(e); }
-}
-
-private static long getAddress(ByteBuf buffer) {
+    private static long getAddress(ByteBuf buffer) {
         return MemorySegment.ofBuffer(buffer.internalNioBuffer(0, buffer.capacity()))
                 .address();
     }

@@ -36,11 +36,7 @@ public record TagKey(long word0, long word1, long word2, long word3) {
         return "TagKey[secret]";
     }
 
-    private record KeyedMac(TagKey key, Mac mac) {}
-private static final ThreadLocal<KeyedMac> MAC = new ThreadLocal<>();
-private byte[] deriveBlobKey(Digest digest) {
-KeyedMac cached = MAC.get();
-if (cached != null && cached.key == this && io.epochstore.core.process.Proto.isOn(1)) return Arrays.copyOf(cached.mac.doFinal(digest.toBytes()), Gmac.KEY_BYTES);
+    private byte[] deriveBlobKey(Digest digest) {
         ByteBuffer key = ByteBuffer.allocate(4 * Long.BYTES)
                 .putLong(word0)
                 .putLong(word1)
@@ -49,8 +45,7 @@ if (cached != null && cached.key == this && io.epochstore.core.process.Proto.isO
         try {
             Mac mac = Mac.getInstance(DERIVATION_ALGORITHM);
             mac.init(new SecretKeySpec(key.array(), DERIVATION_ALGORITHM));
-            MAC.set(new KeyedMac(this, mac));
-return Arrays.copyOf(mac.doFinal(digest.toBytes()), Gmac.KEY_BYTES);
+            return Arrays.copyOf(mac.doFinal(digest.toBytes()), Gmac.KEY_BYTES);
         } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JDK has no HMAC-SHA-256 provider", e);
         }
