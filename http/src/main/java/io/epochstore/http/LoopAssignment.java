@@ -8,11 +8,15 @@ final class LoopAssignment {
     /** After this many large transfers in a row, a connection stays on its bulk loop until it has a small request. */
     private static final int STICKY_TRANSFER_COUNT = 4;
 
+    /** The same for a connection that has had a small request, since the next one would wait for the bulk loop's transfers. */
+    private static final int MIXED_STICKY_TRANSFER_COUNT = 128;
+
     private final ServerLoop requestLoop;
     private final List<ServerLoop> bulkLoops;
     private ServerLoop targetLoop;
     private boolean isBulkExchange;
-    private int consecutiveTransferCount;
+    /** The further large transfers after which the connection stays on its bulk loop. */
+    private int missingTransferCount = STICKY_TRANSFER_COUNT;
 
     LoopAssignment(ServerLoop requestLoop, List<ServerLoop> bulkLoops) {
         this.requestLoop = requestLoop;
@@ -39,9 +43,9 @@ final class LoopAssignment {
     }
 
     void recordExchangeEnd() {
-        consecutiveTransferCount = isBulkExchange ? Math.min(consecutiveTransferCount + 1, STICKY_TRANSFER_COUNT) : 0;
+        missingTransferCount = isBulkExchange ? Math.max(missingTransferCount - 1, 0) : MIXED_STICKY_TRANSFER_COUNT;
         isBulkExchange = false;
-        if (consecutiveTransferCount < STICKY_TRANSFER_COUNT) {
+        if (missingTransferCount > 0) {
             targetLoop = requestLoop;
         }
     }

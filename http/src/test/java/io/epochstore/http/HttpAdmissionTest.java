@@ -183,6 +183,19 @@ class HttpAdmissionTest {
     }
 
     @Test
+    void returnsAConnectionWithMixedRequestsToItsRequestLoop() throws IOException {
+
+        startServer(10);
+        RawConnection connection = connect();
+        getPath(connection, "/small");
+        for (int index = 0; index < 20; index++) {
+            assertThat(getPath(connection, "/large").body()).isEqualTo("\"bulk\"");
+        }
+
+        assertThat(getPath(connection, "/small").body()).isEqualTo("\"request\"");
+    }
+
+    @Test
     void keepsConnectionOnBulkLoopOnlyWhileItsTransfersAreLarge() throws IOException {
         startServer(10);
         RawConnection connection = connect();
