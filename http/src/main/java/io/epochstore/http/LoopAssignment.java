@@ -1,5 +1,6 @@
 package io.epochstore.http;
 
+import io.epochstore.core.process.SmallRequestTracker;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -43,6 +44,9 @@ final class LoopAssignment {
     }
 
     void recordExchangeEnd() {
+        if (!isBulkExchange) {
+            SmallRequestTracker.SHARED.recordRequest();
+        }
         missingTransferCount = isBulkExchange ? Math.max(missingTransferCount - 1, 0) : MIXED_STICKY_TRANSFER_COUNT;
         isBulkExchange = false;
         if (missingTransferCount > 0) {

@@ -175,6 +175,10 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
         return context == null ? null : context.channel();
     }
 
+    final boolean hasSocketThread() {
+        return relay != null;
+    }
+
     final boolean isConnected() {
         return context != null;
     }

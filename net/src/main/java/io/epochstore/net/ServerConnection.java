@@ -8,12 +8,15 @@ import io.epochstore.core.codec.Codec;
 import io.epochstore.core.codec.Codecs;
 import io.epochstore.core.codec.DecodeException;
 import io.epochstore.core.codec.VersionException;
+import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ClientIdentity;
 import io.epochstore.core.message.DeferredRead;
+import io.epochstore.core.message.EntryRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
+import io.epochstore.core.process.SmallRequestTracker;
 import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.rpc.WritePreparer;
 import io.epochstore.core.runtime.Endpoint;
@@ -256,6 +259,9 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
     @Override
     public void dispatchRequest(long requestId, Request request, long deadlineNanos, Consumer<Response> responder) {
         loop.recordRequest();
+        if (!hasSocketThread() && (request instanceof BlobRequest || request instanceof EntryRequest)) {
+            SmallRequestTracker.SHARED.recordRequest();
+        }
         config.senderListener().accept(caller == null ? null : caller.findMachine(), request);
         Consumer<Response> observedResponder =
                 config.observer().observeRequest(client, request, admission.getSendNanos(), responder);

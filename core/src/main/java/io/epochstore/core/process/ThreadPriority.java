@@ -50,7 +50,7 @@ public final class ThreadPriority {
     }
 
     /**
-     * Offers the CPU to other threads if the calling one has a low priority. Bulk work calls this between its pieces. A thread that
+     * Offers the CPU to other threads if the calling one has a low priority, and the process serves small requests. Bulk work calls this between its pieces. A thread that
      * fails to preempt it on waking would otherwise wait for the scheduler's next tick, which is up to 4 ms away whatever the
      * priorities are. See {@code journal/bulk-transfers.md}.
      */
@@ -61,7 +61,7 @@ public final class ThreadPriority {
             return;
         }
         long startNanos = System.nanoTime();
-        if (pacer.isDue(startNanos)) {
+        if (pacer.isDue(startNanos) && SmallRequestTracker.SHARED.hasRecentRequest(startNanos)) {
             Thread.yield();
             pacer.recordYield(startNanos, System.nanoTime());
         }
