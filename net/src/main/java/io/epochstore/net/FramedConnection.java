@@ -86,7 +86,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
             pipeline.addLast(this);
         } else {
             relay = new LoopRelay(this);
-            channel.config().<ReceiveAllocator>getRecvByteBufAllocator().setReadLimit(relay::getMaxReadBytes);
+            channel.config().<ReceiveAllocator>getRecvByteBufAllocator().setReadSizer(relay::computeReadBytes);
             pipeline.addLast(relay);
         }
         if (channel.isActive()) {

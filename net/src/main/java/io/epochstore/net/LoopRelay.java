@@ -22,6 +22,9 @@ final class LoopRelay extends ChannelInboundHandlerAdapter implements WriteAssem
 
     private static final int MIN_READ_BYTES = 32 << 10;
 
+    /** More than the headers and tags of a chunk's TLS records. */
+    private static final int TLS_OVERHEAD_BYTES = 2 << 10;
+
     /** What happens to the rest of an incomplete frame. */
     enum FrameMode {
         DELIVER,
@@ -159,10 +162,14 @@ final class LoopRelay extends ChannelInboundHandlerAdapter implements WriteAssem
         connection.loop.execute(() -> connection.exceptionCaught(context, cause));
     }
 
-    /** Returns the largest buffer for the next read, since a paused connection keeps its last one. */
-    int getMaxReadBytes() {
-        return assembler.countMissingBytes()
-                + Math.clamp(window.limitOffset - receivedOffset, MIN_READ_BYTES, Integer.MAX_VALUE / 2);
+    /** An assembled frame's rest takes one read. Any other is limited, since a paused connection keeps its last buffer. */
+    int computeReadBytes(int guessedBytes) {
+        int missingBytes = assembler.countMissingBytes();
+        return missingBytes > 0
+                ? missingBytes + TLS_OVERHEAD_BYTES
+                : Math.min(
+                        guessedBytes,
+                        Math.clamp(window.limitOffset - receivedOffset, MIN_READ_BYTES, Integer.MAX_VALUE));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The loop reports what the task throws.
@@ -193,8 +200,11 @@ final class LoopRelay extends ChannelInboundHandlerAdapter implements WriteAssem
         int missingBytes = (int) Math.max(0, currentWindow.frameEndOffset - receivedOffset);
         if (currentWindow.frameMode == FrameMode.AWAIT) {
             receiveThreshold.awaitAllBytes(context.channel(), missingBytes);
+        } else if (assembler.countMissingBytes() > 0) {
+            // The assembly's timeout ends the wait for a slow sender.
+            receiveThreshold.awaitAllBytes(context.channel(), assembler.countMissingBytes());
         } else {
-            receiveThreshold.setMissingBytes(context.channel(), missingBytes + assembler.countMissingBytes());
+            receiveThreshold.setMissingBytes(context.channel(), missingBytes);
         }
     }
 

@@ -5,9 +5,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
-import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 
-/** Sizes the reads of one RPC connection. Its limit can be set later, since a channel keeps the allocator of its first read. */
+/** Sizes the reads of one RPC connection. Its sizer can be set later, since a channel keeps the allocator of its first read. */
 final class ReceiveAllocator extends AdaptiveRecvByteBufAllocator {
     private static final int MIN_READ_BYTES = 16 << 10;
     static final int MAX_READ_BYTES = 256 << 10;
@@ -18,16 +18,16 @@ final class ReceiveAllocator extends AdaptiveRecvByteBufAllocator {
      */
     private static final int MAX_READS_PER_ITERATION = 8;
 
-    private IntSupplier readLimit = () -> MAX_READ_BYTES;
+    private IntUnaryOperator readSizer = IntUnaryOperator.identity();
 
     ReceiveAllocator() {
         super(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES);
         maxMessagesPerRead(MAX_READS_PER_ITERATION);
     }
 
-    /** Called on the channel's thread, as is {@code maxReadBytes}. */
-    void setReadLimit(IntSupplier maxReadBytes) {
-        readLimit = maxReadBytes;
+    /** Called on the channel's thread, as is {@code newSizer}, which maps the size that past reads suggest to that of the next one. */
+    void setReadSizer(IntUnaryOperator newSizer) {
+        readSizer = newSizer;
     }
 
     @Override
@@ -46,7 +46,7 @@ final class ReceiveAllocator extends AdaptiveRecvByteBufAllocator {
         @Override
         public ByteBuf allocate(ByteBufAllocator allocator) {
             ThreadPriority.yieldCpu();
-            return allocator.ioBuffer(Math.min(guess(), readLimit.getAsInt()));
+            return allocator.ioBuffer(readSizer.applyAsInt(guess()));
         }
 
         @Override

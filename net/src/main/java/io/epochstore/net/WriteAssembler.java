@@ -98,13 +98,15 @@ final class WriteAssembler {
 
     /** Takes over {@code bytes}. No further frame is assembled if {@code settings} is null. */
     void addInput(ByteBuf bytes, @Nullable Settings settings) {
+        // A few bytes after an assembled frame must not pin that frame's read buffer.
+        boolean mustCopy = assembly != null;
         while (bytes.isReadable()) {
             if (assembly != null) {
                 continueAssembly(assembly, bytes);
                 continue;
             }
             int byteCount = countPassingBytes(bytes, settings);
-            if (byteCount == bytes.readableBytes()) {
+            if (byteCount == bytes.readableBytes() && !mustCopy) {
                 output.addBytes(bytes);
                 return;
             }
