@@ -113,6 +113,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [http-gateway](http-gateway.md) | The gateway is a client of the cluster, on its own loops, and spools uploads | HTTP on the replica's loop; a second read path; concurrent pipelined requests |
 | [one-pass-writes](one-pass-writes.md) | The receiving thread hashes and tags a write in the buffer that the disk reads; a gateway hashes only if no replica has | Decrypting into that buffer; multi-buffer SHA-256; waiting for a slow third member |
 | [shared-uploads](shared-uploads.md) | Concurrent uploads of one blob fill one file, and start again alone after a mismatch | Waiting for the first upload; sharing without the client's request |
+| [large-blob-floor](large-blob-floor.md) | A large write's rest takes one read, bulk threads yield only beside small requests, and a mixed HTTP connection leaves its bulk loop | Pieces that fit the cache; encrypting from a mapping; fewer TLS writes and sends |
 | [uncached-large-reads](uncached-large-reads.md) | A large chunk enters the page cache at its second miss; the first is a direct read | Only direct reads; large folios |
 | [one-pass-reads](one-pass-reads.md) | The sending thread reads, verifies and encrypts a chunk, and a gateway with TLS relies on tags | A derivation before a whole download; a tag for readers that hash; closing the connection after a failed read |
 | [http-large-reads](http-large-reads.md) | Hot chunks are sent from memory files | **The stored CRC32C alone**; `sendfile` from the store; direct buffers |

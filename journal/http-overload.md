@@ -39,7 +39,7 @@ a second, against 2,377 and 2,632), so the limit follows the chunk size.
 ## Large transfers have their own loops
 
 Slicing transfers on the shared loop was not built: a loop that is always busy also loses the scheduler's preference for threads
-that wake up. A connection moves to a bulk loop for a large transfer, and back afterwards unless its last four were all large. A
+that wake up. A connection moves to a bulk loop for a large transfer, and back afterwards unless its last four were all large ([128 after a small one](large-blob-floor.md#small-requests-over-https)). A
 download learns its size first, so the move repeats one small read.
 
 Separate loops alone left small requests waiting for a CPU. Within one cluster, with TLS, GET/PUT p99 in ms:

@@ -122,8 +122,7 @@ The final version has not run on an idle guest. On the busy one, on 2 CPUs, with
 | HTTPS at any of 6 nodes; the peer had 3 | 2,638; 2,570; 2,573 | 0.7 | 1.3 |
 
 **All three targets are missed there.** The native read does less work than the HTTPS one and yet costs more, which is not explained. Its socket threads have 75% of the samples, and hold a MiB
-of ciphertext besides the chunk, where the HTTP writer holds 256 KiB. The next attempt should read, encrypt and send unverified bytes in pieces that stay in the CPU's cache.
-The remote hop has not been profiled since the bulk decryption.
+of ciphertext besides the chunk, where the HTTP writer holds 256 KiB. [A later entry](large-blob-floor.md) measures the floor, and tries pieces that stay in the CPU's cache.
 
 **Small requests beside downloads may have become slower.** In `bench overload bulk --protocol http`, the old version's GET p99 rose from 2.4 to 4.0 ms in one run. The new one's rose from 3.8 to 9.9 and from 4.3 to 22.7,
 in runs that other work disturbed, and as much beside uploads. It needs an idle guest. A bulk loop now reads and verifies a whole chunk between two calls of `yieldCpu`.
