@@ -89,6 +89,30 @@ class SaturatedLinkTest {
     }
 
     @Test
+    void fewSlowReadsDoNotLimitTheReadsInFlight() {
+        reportsCongestion = true;
+        ProtocolClient client = createClientWithMap(0);
+        Digest slowDigest = cluster.storeBlob(createContent(-1, 100), 1, 2, 3);
+        cluster.replicas.forEach(replica -> cluster.delayResponses(
+                replica.nodeId,
+                request -> Duration.ofMillis(
+                        request instanceof BlobRequest.ReadInline read
+                                        && read.digest().equals(slowDigest)
+                                ? 900
+                                : 50)));
+        offerReads(List.of(client), 10, 2);
+        cluster.<GetResult>await(callback -> client.get(slowDigest, callback));
+        results.clear();
+
+        for (int seed = 0; seed < 20; seed++) {
+            client.get(cluster.storeBlob(createContent(seed, 100), 1, 2, 3), results::add);
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(80));
+
+        assertThat(results).hasSize(20).hasOnlyElementsOfType(GetResult.Found.class);
+    }
+
+    @Test
     void passesOverAPausedReplicaWhileTheLinkIsSaturated() {
         ProtocolClient client = createClientWithMap(0);
         offerReads(List.of(client), 4 * 190, 1);

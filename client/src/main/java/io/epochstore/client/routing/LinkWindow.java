@@ -7,8 +7,8 @@ import java.util.concurrent.TimeUnit;
 /**
  * Limits one client's small reads at all nodes together while its link is congested. The nodes' {@link RequestWindow}s never bind a client that
  * has few reads at each node, and many such clients fill a shared link until TCP loses most of their responses' time in backoffs.
- * The limit is what the client's recent rate needs at an acceptable latency. A slow node or disk sets none. See
- * {@code journal/bugs/reads-fail-briefly-after-surge.md}.
+ * The limit is what the client's recent rate needs at an acceptable latency. Slow nodes, disks or CPUs set none. See
+ * {@code journal/bugs/reads-fail-briefly-after-surge.md} and {@code journal/bugs/slow-machines-throttle-reads.md}.
  */
 public final class LinkWindow {
     private static final long MAX_QUEUEING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -20,6 +20,9 @@ public final class LinkWindow {
     private static final long BASE_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(15);
 
     private static final long CONGESTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** A congested link delays every read, and a slow machine on the other side only a few. */
+    private static final int MIN_CONSECUTIVE_SLOW_READS = 3;
 
     /** A read that has waited longer adds slots, so the clients with the longest backlogs get more of the link. */
     private static final long ORDINARY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
@@ -46,6 +49,7 @@ public final class LinkWindow {
     private boolean isCheckScheduled;
     private long linkCheckNanos;
     private long congestionEndNanos;
+    private long consecutiveSlowReadCount;
 
     private double decayedReadCount;
     private long decayNanos;
@@ -147,7 +151,9 @@ public final class LinkWindow {
                 congestionEndNanos = nowNanos + CONGESTION_EXPIRY_NANOS;
             }
         }
-        slotLimit = meanLatencyNanos > targetNanos && nowNanos - congestionEndNanos < 0
+        consecutiveSlowReadCount = latencyNanos > targetNanos ? consecutiveSlowReadCount + 1 : 0;
+        boolean mayLimit = slotLimit != UNLIMITED || consecutiveSlowReadCount >= MIN_CONSECUTIVE_SLOW_READS;
+        slotLimit = mayLimit && meanLatencyNanos > targetNanos && nowNanos - congestionEndNanos < 0
                 ? 1 + (int) (decayedReadCount * targetNanos / RATE_DECAY_NANOS)
                 : UNLIMITED;
     }

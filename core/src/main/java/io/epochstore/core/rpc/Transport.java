@@ -36,7 +36,7 @@ public interface Transport {
     }
 
     /**
-     * Whether the network, as opposed to the server, delays the connection's responses: packets were lost since the last call, or they
+     * Whether the network, as opposed to either process, delays the connection's responses: many packets were lost since the last call, or they
      * queue. Takes a system call.
      */
     default boolean checkLinkCongestion(Endpoint target, Lane lane) {
