@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 
 /**
- * Commits sync reports (P7) at most twice a second, since every process has to fetch each epoch. Below version 4 each also costs a writing client a retry. While the retries are
+ * Commits sync reports (P7) at most twice a second, and less often in a large cluster, since every process has to fetch each epoch. Below version 4 each also costs a writing client a retry. While the retries are
  * slow it commits less often, or each would find its epoch stale again. See {@code journal/restart-overload.md}.
  */
 final class ReportBatcher {
@@ -30,6 +30,9 @@ final class ReportBatcher {
 
     /** A write that leaves just before an epoch needs half a retry's time to be refused, and then the retry. */
     private static final int RETRIES_PER_PAUSE = 2;
+
+    /** 1.5 s at 250 nodes. Each batch also lets the next moves start. See {@code journal/fleet-runs.md}. */
+    private static final int EPOCH_SPACINGS_PER_PAUSE = 12;
 
     /** Bounds the log entry and the map delta. Nodes repeat the reports that a batch leaves out. */
     private static final int MAX_BATCH_REPORTS = 65_536;
@@ -127,6 +130,8 @@ final class ReportBatcher {
                 .mapToLong(node -> node.getStatistics().writeRetryMicros())
                 .max()
                 .orElse(0);
-        return TimeUnit.MICROSECONDS.toNanos(Math.clamp(RETRIES_PER_PAUSE * retryMicros, 0, MAX_PAUSE_MICROS));
+        long spacingMicros = TimeUnit.NANOSECONDS.toMicros(EPOCH_SPACINGS_PER_PAUSE * ledger.getEpochSpacingNanos());
+        long pauseMicros = Math.max(RETRIES_PER_PAUSE * retryMicros, spacingMicros);
+        return TimeUnit.MICROSECONDS.toNanos(Math.min(pauseMicros, MAX_PAUSE_MICROS));
     }
 }

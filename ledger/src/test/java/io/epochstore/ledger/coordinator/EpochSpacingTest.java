@@ -17,7 +17,7 @@ class EpochSpacingTest {
     private static final int NODE_COUNT = 600;
     private static final long SPACING_MILLIS = NODE_COUNT / 2;
 
-    private final CoordinatorFixture fixture = new CoordinatorFixture(NODE_COUNT, 10);
+    private CoordinatorFixture fixture = new CoordinatorFixture(NODE_COUNT, 10);
 
     @Test
     void spacesHealthChanges() {
@@ -48,8 +48,9 @@ class EpochSpacingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 500", "600, 1200", "4000, 3000"})
-    void spacesReportsByTheSlowestRetryOfAWrite(long retryMillis, long expectedMillis) {
+    @CsvSource({"40, 0, 500", "40, 600, 1200", "40, 4000, 3000", "250, 0, 1500", "600, 0, 3000"})
+    void spacesReportsByTheNodeCountAndTheSlowestRetryOfAWrite(int nodeCount, long retryMillis, long expectedMillis) {
+        fixture = new CoordinatorFixture(nodeCount, 10);
         fixture.nodes.get("node-1").writeRetryMicros = TimeUnit.MILLISECONDS.toMicros(retryMillis);
         fixture.runSeconds(1);
         fixture.appendedCommands.clear();
