@@ -140,6 +140,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [bulk-transfers](bulk-transfers.md) | Uploads take turns on the disk, and bulk threads yield | `SCHED_IDLE` by default; pacing responses by the loop's delay |
 | [overload-scenarios](overload-scenarios.md) | How `bench overload` imitates thousands of clients | |
 | [where-time-goes](where-time-goes.md) | The main job's phases against their limits, on 240 machines and on one | |
+| [fleet-runs](fleet-runs.md) | What 240 machines and 1,000 nodes showed of release 0.4.0; fewer epochs in a large cluster | Clients that skip epochs; a higher `majority_probe_rate` |
 | [scale](scale.md) | What broke between 12 and 1,000 nodes | |
 
 ## CPU time and latency
