@@ -267,6 +267,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [read-retries-sustain-overload](read-retries-sustain-overload.md)
 - [reads-fail-after-surge](reads-fail-after-surge.md)
 - [reads-fail-briefly-after-surge](reads-fail-briefly-after-surge.md)
+- [slow-machines-throttle-reads](slow-machines-throttle-reads.md)
 - [reserved-hedge-lost-at-epoch-change](reserved-hedge-lost-at-epoch-change.md)
 - [restart-near-peak](restart-near-peak.md)
 - [silent-seeds-hide-reachable-seed](silent-seeds-hide-reachable-seed.md)

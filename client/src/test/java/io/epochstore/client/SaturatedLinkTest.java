@@ -100,7 +100,7 @@ class SaturatedLinkTest {
                                         && read.digest().equals(slowDigest)
                                 ? 900
                                 : 50)));
-        offerReads(List.of(client), 10, 2);
+        offerReads(List.of(client), 45, 4);
         cluster.<GetResult>await(callback -> client.get(slowDigest, callback));
         results.clear();
 

@@ -21,8 +21,8 @@ public final class LinkWindow {
 
     private static final long CONGESTION_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    /** A congested link delays every read, and a slow machine on the other side only a few. */
-    private static final int MIN_CONSECUTIVE_SLOW_READS = 3;
+    /** The link is congested once it has delayed this share of the recent reads. A smaller one has met slow machines on the other side. */
+    private static final double MIN_CONGESTED_READ_SHARE = 0.15;
 
     /** A read that has waited longer adds slots, so the clients with the longest backlogs get more of the link. */
     private static final long ORDINARY_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(1200);
@@ -48,10 +48,11 @@ public final class LinkWindow {
     private boolean isCallingWaiters;
     private boolean isCheckScheduled;
     private long linkCheckNanos;
+    private boolean wasLastCheckCongested;
     private long congestionEndNanos;
-    private long consecutiveSlowReadCount;
 
     private double decayedReadCount;
+    private double decayedCongestedReadCount;
     private long decayNanos;
     private long periodStartNanos;
     private long periodMinLatencyNanos = Long.MAX_VALUE;
@@ -133,7 +134,9 @@ public final class LinkWindow {
     void recordRead(SentRequest request, long meanLatencyNanos, long nowNanos) {
         long latencyNanos = nowNanos - request.sendNanos();
         if (nowNanos - decayNanos >= RATE_UPDATE_NANOS) {
-            decayedReadCount *= StrictMath.exp((decayNanos - nowNanos) / RATE_DECAY_NANOS);
+            double factor = StrictMath.exp((decayNanos - nowNanos) / RATE_DECAY_NANOS);
+            decayedReadCount *= factor;
+            decayedCongestedReadCount *= factor;
             decayNanos = nowNanos;
         }
         decayedReadCount++;
@@ -145,16 +148,23 @@ public final class LinkWindow {
         periodMinLatencyNanos = Math.min(periodMinLatencyNanos, latencyNanos);
         baseLatencyNanos = Math.min(baseLatencyNanos, latencyNanos);
         long targetNanos = baseLatencyNanos + MAX_QUEUEING_NANOS;
-        if (latencyNanos > targetNanos && nowNanos - linkCheckNanos >= CHECK_INTERVAL_NANOS) {
-            linkCheckNanos = nowNanos;
-            if (request.transport().checkLinkCongestion(request.target(), request.lane())) {
+        if (latencyNanos > targetNanos && checkCongestion(request, nowNanos)) {
+            decayedCongestedReadCount++;
+            if (decayedCongestedReadCount >= MIN_CONGESTED_READ_SHARE * decayedReadCount) {
                 congestionEndNanos = nowNanos + CONGESTION_EXPIRY_NANOS;
             }
         }
-        consecutiveSlowReadCount = latencyNanos > targetNanos ? consecutiveSlowReadCount + 1 : 0;
-        boolean mayLimit = slotLimit != UNLIMITED || consecutiveSlowReadCount >= MIN_CONSECUTIVE_SLOW_READS;
-        slotLimit = mayLimit && meanLatencyNanos > targetNanos && nowNanos - congestionEndNanos < 0
+        slotLimit = meanLatencyNanos > targetNanos && nowNanos - congestionEndNanos < 0
                 ? 1 + (int) (decayedReadCount * targetNanos / RATE_DECAY_NANOS)
                 : UNLIMITED;
+    }
+
+    /** A check takes a system call, so its result stands for the slow reads of the next {@link #CHECK_INTERVAL_NANOS}. */
+    private boolean checkCongestion(SentRequest request, long nowNanos) {
+        if (nowNanos - linkCheckNanos >= CHECK_INTERVAL_NANOS) {
+            linkCheckNanos = nowNanos;
+            wasLastCheckCongested = request.transport().checkLinkCongestion(request.target(), request.lane());
+        }
+        return wasLastCheckCongested;
     }
 }
