@@ -255,7 +255,7 @@ class SaturatedLinkTest {
         }
 
         @Override
-        public boolean checkLinkCongestion(Endpoint target, Lane lane) {
+        public boolean checkLinkCongestion(Endpoint target, Lane lane, long latencyNanos) {
             return reportsCongestion;
         }
 

@@ -197,8 +197,8 @@ final class ClientConnection extends FramedConnection {
     }
 
     /** As {@link Transport#checkLinkCongestion}. */
-    boolean checkLinkCongestion() {
-        return socketProgress.checkCongestion(findChannel());
+    boolean checkLinkCongestion(long latencyNanos) {
+        return socketProgress.checkCongestion(findChannel(), latencyNanos);
     }
 
     /** The timeouts of the other requests detect failures. */

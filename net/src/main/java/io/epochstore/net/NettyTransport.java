@@ -122,9 +122,9 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
-    public boolean checkLinkCongestion(Endpoint target, Lane lane) {
+    public boolean checkLinkCongestion(Endpoint target, Lane lane, long latencyNanos) {
         ClientConnection connection = findConnection(target, lane);
-        return connection != null && connection.checkLinkCongestion();
+        return connection != null && connection.checkLinkCongestion(latencyNanos);
     }
 
     @Override

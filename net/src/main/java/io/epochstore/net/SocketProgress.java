@@ -28,7 +28,6 @@ final class SocketProgress {
     private static final int RETRANSMISSIONS_OFFSET = 100;
     private static final int UNSENT_BYTES_OFFSET = 144;
     private static final int MIN_ROUND_TRIP_MICROS_OFFSET = 148;
-    private static final int SENT_SEGMENTS_OFFSET = 156;
     private static final int OUT_OF_ORDER_PACKETS_OFFSET = 224;
     private static final ChannelOption<ByteBuffer> INFO =
             new RawUnixChannelOption("TCP_INFO", IPPROTO_TCP, TCP_INFO, OUT_OF_ORDER_PACKETS_OFFSET + Integer.BYTES);
@@ -38,11 +37,8 @@ final class SocketProgress {
     /** Above the 40 ms for which the kernel of a slow server delays its acknowledgment. */
     private static final int MAX_QUEUEING_MICROS = 60_000;
 
-    /** A busy machine at either end causes a needless retransmission for a few segments in a hundred. */
-    private static final int MAX_SEGMENTS_PER_LOSS = 8;
-
-    private int lossCount;
-    private int sentSegmentCount;
+    private int gapCount;
+    private int retransmissionCount;
     private long progressNanos;
     private long sampleNanos;
 
@@ -65,31 +61,36 @@ final class SocketProgress {
         return progressNanos;
     }
 
-    /** Returns whether many packets were lost since the last call, or the round trip includes a queue. */
-    boolean checkCongestion(@Nullable Channel channel) {
+    /** Returns whether a lost packet or a queue has delayed the response that has just arrived after {@code latencyNanos}. */
+    boolean checkCongestion(@Nullable Channel channel, long latencyNanos) {
         if (!(channel instanceof EpollSocketChannel)) {
             return false;
         }
         try {
-            return checkCongestion(channel.config().getOption(INFO).order(ByteOrder.nativeOrder()));
+            return checkCongestion(channel.config().getOption(INFO).order(ByteOrder.nativeOrder()), latencyNanos);
         } catch (ChannelException _) {
             // The socket's thread has closed it.
             return false;
         }
     }
 
-    /** {@code info} is a {@code struct tcp_info}, taken just after the loop has read a response. */
-    boolean checkCongestion(ByteBuffer info) {
-        int lastLossCount = lossCount;
-        int lastSegmentCount = sentSegmentCount;
-        // A response that is lost as a whole leaves no gap, but takes the request's acknowledgment with it.
-        lossCount = info.getInt(OUT_OF_ORDER_PACKETS_OFFSET) + info.getInt(RETRANSMISSIONS_OFFSET);
-        sentSegmentCount = info.getInt(SENT_SEGMENTS_OFFSET);
+    /** {@code info} is a {@code struct tcp_info}, taken just after the loop has read the response. */
+    boolean checkCongestion(ByteBuffer info, long latencyNanos) {
+        int lastGapCount = gapCount;
+        int lastRetransmissionCount = retransmissionCount;
+        gapCount = info.getInt(OUT_OF_ORDER_PACKETS_OFFSET);
+        retransmissionCount = info.getInt(RETRANSMISSIONS_OFFSET);
         if (TimeUnit.MILLISECONDS.toMicros(info.getInt(LAST_DATA_RECEIVED_OFFSET)) > MAX_QUEUEING_MICROS) {
             return false; // The response has waited for this process, which fewer reads in flight would only slow
             // further.
         }
-        return (long) MAX_SEGMENTS_PER_LOSS * (lossCount - lastLossCount) > sentSegmentCount - lastSegmentCount
+        // A response that is lost as a whole leaves no gap, but takes the request's acknowledgment with it. If nothing
+        // was sent after
+        // the request, the retransmission was an earlier one's.
+        long lastSendMicros = TimeUnit.NANOSECONDS.toMicros(latencyNanos)
+                - TimeUnit.MILLISECONDS.toMicros(info.getInt(LAST_DATA_SENT_OFFSET));
+        return gapCount != lastGapCount
+                || (retransmissionCount != lastRetransmissionCount && lastSendMicros > MAX_QUEUEING_MICROS)
                 || info.getInt(ROUND_TRIP_MICROS_OFFSET) - info.getInt(MIN_ROUND_TRIP_MICROS_OFFSET)
                         > MAX_QUEUEING_MICROS;
     }

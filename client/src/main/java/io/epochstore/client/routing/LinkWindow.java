@@ -163,7 +163,8 @@ public final class LinkWindow {
     private boolean checkCongestion(SentRequest request, long nowNanos) {
         if (nowNanos - linkCheckNanos >= CHECK_INTERVAL_NANOS) {
             linkCheckNanos = nowNanos;
-            wasLastCheckCongested = request.transport().checkLinkCongestion(request.target(), request.lane());
+            wasLastCheckCongested = request.transport()
+                    .checkLinkCongestion(request.target(), request.lane(), nowNanos - request.sendNanos());
         }
         return wasLastCheckCongested;
     }

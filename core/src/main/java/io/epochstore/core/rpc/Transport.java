@@ -36,10 +36,10 @@ public interface Transport {
     }
 
     /**
-     * Whether the network, as opposed to either process, delays the connection's responses: many packets were lost since the last call, or they
+     * Whether the network, as opposed to either process, has delayed the connection's last response, which took {@code latencyNanos}: packets were lost, or they
      * queue. Takes a system call.
      */
-    default boolean checkLinkCongestion(Endpoint target, Lane lane) {
+    default boolean checkLinkCongestion(Endpoint target, Lane lane, long latencyNanos) {
         return false;
     }
 
