@@ -70,7 +70,8 @@ def test_numpy_slices_survive_a_drain_and_the_crash_of_their_node(cluster, clien
     array = numpy.random.default_rng().random((8192, 1024))
     numpy.save(tmp_path / "array.npy", array)
     path = f"{client.put_tree(tmp_path)}/array.npy"
-    filesystem = fsspec.filesystem("epochstore", **cluster.get_options("read"))
+    # A cached instance may have the placement from before an earlier fault, and so read through a non-replica.
+    filesystem = fsspec.filesystem("epochstore", skip_instance_cache=True, **cluster.get_options("read"))
     digest = filesystem.info(path)["digest"]
     sent_requests.clear()
 
@@ -78,7 +79,7 @@ def test_numpy_slices_survive_a_drain_and_the_crash_of_their_node(cluster, clien
         numpy.lib.format.read_magic(file)
         numpy.lib.format.read_array_header_1_0(file)
         data_offset = file.tell()
-        # After an earlier fault, the client's placement may name a node that is no longer a replica.
+        # This node is a replica, unless a substitute has ended just now.
         last_url = sent_requests[-1][1]
         killed_node = next(node for node in cluster.list_nodes() if last_url.startswith(node["http_url"] + "/"))
         drained_node = next(node for node in cluster.list_replicas(digest) if node["name"] != killed_node["name"])
