@@ -85,7 +85,7 @@ final class OperationContext {
         router = new Router(loop, transport, config.seeds(), config.localNodeName(), isSuspected, this::wakeMapWaiters);
         // A gateway caches small blobs itself.
         cacheHints = new CacheHints(loop, router, config.localNodeName() == null);
-        epochReads = new SharedEpochReads(loop);
+        epochReads = new SharedEpochReads(loop, router);
         smallReadTicks = new TickQueue(loop, router.getHedgePolicy()::getDelayNanos);
         readPacer = new ReadPacer(timeoutNanos);
         duplicateReads = router.getDuplicateReadPolicy();

@@ -1,6 +1,8 @@
 package io.epochstore.client;
 
+import io.epochstore.client.routing.EpochSourceSelector;
 import io.epochstore.client.routing.Peer;
+import io.epochstore.client.routing.Router;
 import io.epochstore.core.message.BlobRequest.GetFreshEpoch;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.EventLoop;
@@ -19,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class SharedEpochReads {
     /** At most two reads are sent early for each miss. */
     private static final double MIN_EXPECTED_MISS_COUNT = 0.5;
+
+    /** A read that adds no packet and no probe is worth sending for fewer misses. */
+    private static final double MIN_EXPECTED_MISS_COUNT_AT_COMMON_NODE = 0.125;
 
     /** The share of misses is that of this many to twice as many lookups. */
     private static final int SAMPLE_LOOKUP_COUNT = 512;
@@ -50,6 +55,7 @@ final class SharedEpochReads {
     }
 
     private final EventLoop loop;
+    private final EpochSourceSelector sourceSelector;
     private Read nextRead = new Read();
 
     /** The node of the last response, if that was an epoch. */
@@ -60,8 +66,9 @@ final class SharedEpochReads {
     private int iterationLookupCount;
     private int pendingEarlyCount;
 
-    SharedEpochReads(EventLoop loop) {
+    SharedEpochReads(EventLoop loop, Router router) {
         this.loop = loop;
+        sourceSelector = new EpochSourceSelector(loop, router);
     }
 
     /** Returns a read that is unsent, and so is valid for an operation that begins now. */
@@ -102,13 +109,22 @@ final class SharedEpochReads {
     private void sendEarlyRead() {
         double expectedMissCount =
                 (double) iterationLookupCount * missCount / Math.max(lookupCount, SAMPLE_LOOKUP_COUNT);
+        Peer commonSource = sourceSelector.findSource(iterationLookupCount);
+        double minMissCount = commonSource != null && sourceSelector.reachesEveryNode(iterationLookupCount)
+                ? MIN_EXPECTED_MISS_COUNT_AT_COMMON_NODE
+                : MIN_EXPECTED_MISS_COUNT;
         iterationLookupCount = 0;
-        if (expectedMissCount >= MIN_EXPECTED_MISS_COUNT
+        Peer source = commonSource != null ? commonSource : lastSource;
+        if (expectedMissCount >= minMissCount
                 && pendingEarlyCount < MAX_PENDING_EARLY_COUNT
-                && lastSource != null
-                && !lastSource.isAvoided()) {
+                && source != null
+                && !source.isAvoided()) {
             pendingEarlyCount++;
-            sendRead(lastSource, _ -> pendingEarlyCount--);
+            Consumer<Response> observer = commonSource != null ? sourceSelector.observeRead(source) : _ -> {};
+            sendRead(source, response -> {
+                pendingEarlyCount--;
+                observer.accept(response);
+            });
         }
     }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 
 class SharedEpochReadsTest {
     private static final GetResult NOT_FOUND = new GetResult.NotFound();
+    private static final int BATCH_LOOKUP_COUNT = 16;
     private static final Duration ROUND_TRIP = Duration.ofNanos(400_000);
 
     private final ScriptedCluster cluster = new ScriptedCluster();
@@ -99,6 +100,66 @@ class SharedEpochReadsTest {
             readAbsentBlobs(1);
             assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(50));
             cluster.getLoop(nodeId).resume();
+        }
+    }
+
+    @Test
+    void aBusyClientSendsItsEarlyReadsToTheFirstNode() {
+        readAbsentBlobs(500);
+        long firstNodeCount = countEpochReads(1);
+        long totalCount = cluster.countRequests(GetFreshEpoch.class);
+
+        readAbsentBatches(20);
+
+        assertThat(countEpochReads(1) - firstNodeCount).isEqualTo(20);
+        assertThat(cluster.countRequests(GetFreshEpoch.class) - totalCount).isEqualTo(20);
+    }
+
+    @Test
+    void aBusyClientUsesTheSecondNodeWhileTheFirstFails() {
+        readAbsentBlobs(500);
+        cluster.failRequests(GetFreshEpoch.class, ErrorCode.NO_QUORUM, 1);
+        readAbsentBatches(1);
+        long firstNodeCount = countEpochReads(1);
+        long secondNodeCount = countEpochReads(2);
+
+        readAbsentBatches(20);
+
+        assertThat(countEpochReads(1)).isEqualTo(firstNodeCount);
+        assertThat(countEpochReads(2) - secondNodeCount).isEqualTo(20);
+
+        cluster.getReplica(1).override = _ -> null;
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        readAbsentBatches(20);
+
+        assertThat(countEpochReads(1) - firstNodeCount).isEqualTo(20);
+    }
+
+    @Test
+    void aBusyClientUsesTheSecondNodeWhileTheFirstIsLate() {
+        readAbsentBlobs(500);
+        cluster.delayResponses(1, request -> request instanceof GetFreshEpoch ? Duration.ofMillis(500) : Duration.ZERO);
+        readAbsentBatches(1);
+        long firstNodeCount = countEpochReads(1);
+
+        readAbsentBatches(5);
+
+        assertThat(countEpochReads(1)).isEqualTo(firstNodeCount);
+    }
+
+    private long countEpochReads(int nodeId) {
+        return cluster.getReplica(nodeId).countRequests(GetFreshEpoch.class);
+    }
+
+    /** The lookups of a batch start in one iteration of the client's loop. */
+    private void readAbsentBatches(int batchCount) {
+        for (int batch = 0; batch < batchCount; batch++) {
+            List<GetResult> results = new ArrayList<>();
+            for (int count = 0; count < BATCH_LOOKUP_COUNT; count++) {
+                cluster.client.get(createAbsentDigest(), results::add);
+            }
+            cluster.scheduler.runUntil(() -> results.size() == BATCH_LOOKUP_COUNT, Duration.ofSeconds(1));
+            assertThat(results).hasSize(BATCH_LOOKUP_COUNT).containsOnly(NOT_FOUND);
         }
     }
 

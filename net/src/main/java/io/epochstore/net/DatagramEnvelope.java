@@ -20,6 +20,7 @@ final class DatagramEnvelope {
     private final Supplier<List<SecretKey>> keySource;
     private List<SecretKey> keys = List.of();
     private List<Mac> macs = List.of();
+    private int tagBytes;
 
     /** {@code keySource} returns the accepted keys, of which the first signs; none without credentials. */
     DatagramEnvelope(UUID clusterId, Supplier<List<SecretKey>> keySource) {
@@ -33,44 +34,47 @@ final class DatagramEnvelope {
 
     byte[] wrapPayload(byte[] payload) {
         refreshKeys();
-        return encodeDatagram(payload, macs.isEmpty() ? null : macs.getFirst());
+        int endIndex = HEADER_BYTES + payload.length;
+        byte[] datagram = Arrays.copyOf(header, endIndex + tagBytes);
+        System.arraycopy(payload, 0, datagram, HEADER_BYTES, payload.length);
+        if (!macs.isEmpty()) {
+            System.arraycopy(computeTag(macs.getFirst(), datagram, endIndex), 0, datagram, endIndex, tagBytes);
+        }
+        return datagram;
     }
 
     /** Returns the payload, or null if the datagram has another version or cluster ID, or is not authentic. */
     byte @Nullable [] unwrapPayload(byte[] datagram) {
         refreshKeys();
-        int endIndex = datagram.length - getTagBytes();
-        if (endIndex < HEADER_BYTES) {
-            return null;
-        }
-        byte[] payload = Arrays.copyOfRange(datagram, HEADER_BYTES, endIndex);
-        boolean isAuthentic = macs.isEmpty()
-                ? Arrays.equals(encodeDatagram(payload, null), datagram)
-                : macs.stream().anyMatch(mac -> MessageDigest.isEqual(encodeDatagram(payload, mac), datagram));
-        return isAuthentic ? payload : null;
+        int endIndex = datagram.length - tagBytes;
+        boolean isValid = endIndex >= HEADER_BYTES
+                && Arrays.equals(header, 0, HEADER_BYTES, datagram, 0, HEADER_BYTES)
+                && isAuthentic(datagram, endIndex);
+        return isValid ? Arrays.copyOfRange(datagram, HEADER_BYTES, endIndex) : null;
     }
 
-    private byte[] encodeDatagram(byte[] payload, @Nullable Mac mac) {
-        ByteBuffer datagram = ByteBuffer.allocate(HEADER_BYTES + payload.length + getTagBytes())
-                .put(header)
-                .put(payload);
-        if (mac != null) {
-            mac.update(header);
-            datagram.put(mac.doFinal(payload));
+    private boolean isAuthentic(byte[] datagram, int endIndex) {
+        byte[] tag = Arrays.copyOfRange(datagram, endIndex, datagram.length);
+        for (int index = 0; index < macs.size(); index++) {
+            if (MessageDigest.isEqual(computeTag(macs.get(index), datagram, endIndex), tag)) {
+                return true;
+            }
         }
-        return datagram.array();
+        return macs.isEmpty();
+    }
+
+    private static byte[] computeTag(Mac mac, byte[] datagram, int endIndex) {
+        mac.update(datagram, 0, endIndex);
+        return mac.doFinal();
     }
 
     private void refreshKeys() {
         List<SecretKey> currentKeys = keySource.get();
         if (!currentKeys.equals(keys)) {
-            keys = currentKeys;
-            macs = keys.stream().map(DatagramEnvelope::createMac).toList();
+            macs = currentKeys.stream().map(DatagramEnvelope::createMac).toList();
+            tagBytes = macs.isEmpty() ? 0 : macs.getFirst().getMacLength();
         }
-    }
-
-    private int getTagBytes() {
-        return macs.isEmpty() ? 0 : macs.getFirst().getMacLength();
+        keys = currentKeys;
     }
 
     private static Mac createMac(SecretKey key) {

@@ -3,17 +3,11 @@ package io.epochstore.net;
 import io.epochstore.core.runtime.DatagramTransport;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.net.security.Credentials;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.DatagramPacket;
+import io.netty.channel.IoEventLoop;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +15,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A {@link DatagramTransport} on a UDP socket. Datagrams of other clusters and forged ones are dropped. */
-@SuppressWarnings("FutureReturnValueIgnored") // Datagrams are unreliable by contract.
 public final class NettyDatagramTransport implements DatagramTransport, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NettyDatagramTransport.class);
 
@@ -29,45 +22,54 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
     private static final int MAX_UNRESOLVED_DATAGRAMS = 1024;
 
     /**
-     * Empties the socket's buffer in each iteration of the loop. With Netty's 16, a loop that also reads a thousand TCP sockets falls
-     * many iterations behind, and the kernel drops the answers to majority probes.
+     * Empties the socket's buffer in each iteration of the loop. With 16, a loop that also reads a thousand TCP sockets falls many
+     * iterations behind, and the kernel drops the answers to majority probes.
      */
     private static final int MAX_DATAGRAMS_PER_READ = 1024;
 
-    private static final int READ_BUFFER_BYTES = 2048;
+    private static final int BUFFER_BYTES = 2048;
 
     /** The kernel limits this to {@code net.core.rmem_max}. */
     private static final int SOCKET_BUFFER_BYTES = 512 << 10;
 
     private final NettyEventLoop loop;
     private final DatagramEnvelope envelope;
-    private final Channel channel;
+    private final ByteBuffer input = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private final ByteBuffer output = ByteBuffer.allocateDirect(BUFFER_BYTES);
+    private final UdpSocket socket;
+    private final int port;
     private Consumer<byte[]> receiver = _ -> {};
     private int unresolvedDatagramCount;
 
-    private NettyDatagramTransport(NettyEventLoop loop, ServerConfig config) {
+    private NettyDatagramTransport(NettyEventLoop loop, ServerConfig config, InetSocketAddress address)
+            throws IOException {
         this.loop = loop;
         Credentials credentials = config.credentials();
         envelope =
                 new DatagramEnvelope(config.clusterId(), credentials == null ? List::of : credentials::getDatagramKeys);
-        Bootstrap bootstrap = new Bootstrap()
-                .group(loop.getNettyLoop())
-                .channel(NettyEventLoop.getDatagramChannelType())
-                .option(ChannelOption.SO_RCVBUF, SOCKET_BUFFER_BYTES)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new FixedRecvByteBufAllocator(READ_BUFFER_BYTES).maxMessagesPerRead(MAX_DATAGRAMS_PER_READ))
-                .handler(new PacketHandler());
-        channel = ServerSockets.bindChannel(bootstrap, config.resolveAddress());
+        socket = UdpSocket.open(this::receiveDatagrams);
+        try {
+            port = socket.bind(address, SOCKET_BUFFER_BYTES);
+        } catch (IOException e) {
+            socket.close();
+            throw e;
+        }
     }
 
     /** Binds the UDP port, with the same conditions as {@link RpcServer#start}. */
     public static NettyDatagramTransport start(NettyEventLoop loop, ServerConfig config) {
-        return new NettyDatagramTransport(loop, config);
+        InetSocketAddress address = config.resolveAddress();
+        try {
+            var transport = new NettyDatagramTransport(loop, config, address);
+            transport.socket.register((IoEventLoop) loop.getNettyLoop());
+            return transport;
+        } catch (IOException e) {
+            throw ServerSockets.createBindException(address, e);
+        }
     }
 
     public int getPort() {
-        return ((InetSocketAddress) channel.localAddress()).getPort();
+        return port;
     }
 
     @Override
@@ -111,30 +113,39 @@ public final class NettyDatagramTransport implements DatagramTransport, AutoClos
 
     @Override
     public void close() {
-        if (channel.isOpen()) {
-            channel.close();
-        }
+        loop.execute(() -> {
+            try {
+                socket.close();
+            } catch (IOException e) {
+                LOG.debug("cannot close the datagram socket", e);
+            }
+        });
     }
 
-    private void writeDatagram(byte[] datagram, @Nullable InetAddress address, int port) {
-        if (address != null && channel.isWritable()) {
-            channel.writeAndFlush(
-                    new DatagramPacket(Unpooled.wrappedBuffer(datagram), new InetSocketAddress(address, port)));
-        }
-    }
-
-    private final class PacketHandler extends SimpleChannelInboundHandler<DatagramPacket> {
-        @Override
-        protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-            byte[] payload = envelope.unwrapPayload(ByteBufUtil.getBytes(packet.content()));
-            if (payload != null) {
-                loop.runGuarded(() -> receiver.accept(payload));
+    private void writeDatagram(byte[] datagram, @Nullable InetAddress address, int targetPort) {
+        if (address != null && socket.isOpen()) {
+            try {
+                socket.sendDatagram(output.clear().put(datagram).flip(), address, targetPort);
+            } catch (IOException e) {
+                LOG.debug("cannot send a datagram", e);
             }
         }
+    }
 
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            LOG.debug("the datagram socket reported an error", cause);
+    private void receiveDatagrams() {
+        try {
+            for (int count = 0; count < MAX_DATAGRAMS_PER_READ && socket.receiveDatagram(input); count++) {
+                byte[] datagram = new byte[input.remaining()];
+                input.get(datagram);
+                byte[] payload = envelope.unwrapPayload(datagram);
+                if (payload != null) {
+                    receiver.accept(payload);
+                }
+            }
+        } catch (IOException e) {
+            LOG.debug("the datagram socket reported an error", e);
+        } catch (RuntimeException | Error e) {
+            loop.reportUncaughtException(e);
         }
     }
 }

@@ -54,14 +54,15 @@ public final class ServerSockets {
     public static Channel bindChannel(AbstractBootstrap<?, ?> bootstrap, InetSocketAddress address) {
         ChannelFuture future = bootstrap.bind(address).awaitUninterruptibly();
         if (!future.isSuccess()) {
-            String message = "cannot listen on %s:%d: %s"
-                    .formatted(
-                            address.getHostString(),
-                            address.getPort(),
-                            future.cause().getMessage());
-            throw new UncheckedIOException(message, new IOException(future.cause()));
+            throw createBindException(address, future.cause());
         }
         return future.channel();
+    }
+
+    static UncheckedIOException createBindException(InetSocketAddress address, Throwable cause) {
+        String message =
+                "cannot listen on %s:%d: %s".formatted(address.getHostString(), address.getPort(), cause.getMessage());
+        return new UncheckedIOException(message, new IOException(cause));
     }
 
     private static ServerChannel createListener() {

@@ -56,6 +56,7 @@ final class DatagramProber implements ProbeRelay.Link {
     private final PendingProbes<UUID, SentProbe> probes;
     private @Nullable RelayPlan plan;
     private long requiredSequence;
+    private long readSequence;
     private long sentSequence;
     private long meanDiskWaitNanos;
 
@@ -101,6 +102,7 @@ final class DatagramProber implements ProbeRelay.Link {
     /** Sends a probe soon, unless one with at least {@code sequence} is on its way. */
     void requestProbe(long sequence, boolean isForRead) {
         requiredSequence = Math.max(requiredSequence, sequence);
+        readSequence = isForRead ? requiredSequence : readSequence;
         (isForRead ? readTask : writeTask).requestRun();
     }
 
@@ -153,13 +155,18 @@ final class DatagramProber implements ProbeRelay.Link {
         if (sentSequence >= requiredSequence || !canProbe()) {
             return;
         }
+        boolean isForRead = readSequence > sentSequence;
         sentSequence = listener.startProbe();
         RandomGenerator random = context.loop().getSecureRandom();
         var probe = new Probe(context.view().getNodeId(), new UUID(random.nextLong(), random.nextLong()));
         int relayId = selectRelayId();
         probes.addRequest(probe.nonce(), new SentProbe(probe, sentSequence, relayId));
         deferProbes();
-        sendToNode(relayId, probe);
+        if (relayId == probe.nodeId()) {
+            relay.handleProbe(probe, isForRead);
+        } else {
+            sendToNode(relayId, probe);
+        }
     }
 
     /**
@@ -190,7 +197,7 @@ final class DatagramProber implements ProbeRelay.Link {
             return;
         }
         switch (message) {
-            case Probe probe -> relay.handleProbe(probe);
+            case Probe probe -> relay.handleProbe(probe, true);
             case BatchAnswer answer -> relay.handleAnswer(answer);
             case MajorityAnswer(List<MemberAnswer> answers) -> {
                 answers.forEach(this::verifyAnswer);

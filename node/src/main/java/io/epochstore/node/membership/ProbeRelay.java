@@ -24,7 +24,8 @@ import java.util.concurrent.TimeUnit;
  * of a majority. Nothing here is trusted: each node verifies its answers.
  *
  * <p>A batch goes to a bare majority, in rotation, and after a timeout to the other members. For some seconds after a timeout,
- * batches go to one member more, so that a lost datagram costs no time.
+ * batches go to one member more, so that a lost or late datagram costs no time. This node's writes wait for their disk too, and so
+ * get that spare member only after a loss: on busy CPUs answers are often late, and more datagrams would make them later.
  */
 final class ProbeRelay {
     private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -51,11 +52,13 @@ final class ProbeRelay {
     private final PendingProbes<Long, PendingBatch> batches;
     private final List<Probe> queuedProbes = new ArrayList<>();
 
-    /** The members that have missed a timeout and not answered since. They get batches, but are not counted on. */
-    private final Set<Endpoint> silentMembers = new HashSet<>();
+    /** The members that have not answered since a timeout, with the batch that they missed. They get batches, but are not counted on. */
+    private final Map<Endpoint, Long> silentMembers = new HashMap<>();
 
     private long lastBatchId;
-    private long spareMemberEndNanos;
+    private long timeoutSpareEndNanos;
+    private long lossSpareEndNanos;
+    private boolean hasUrgentProbe;
 
     ProbeRelay(NodeContext context, LedgerDirectory directory, Link link) {
         this.context = context;
@@ -63,10 +66,13 @@ final class ProbeRelay {
         this.link = link;
         sendTask = new SpacedTask(context.loop(), this::sendBatch);
         batches = new PendingProbes<>(context.loop(), MIN_TIMEOUT_NANOS, this::handleTimeout);
-        spareMemberEndNanos = context.loop().readNanos();
+        timeoutSpareEndNanos = context.loop().readNanos();
+        lossSpareEndNanos = timeoutSpareEndNanos;
     }
 
-    void handleProbe(Probe probe) {
+    /** Only a probe of this node that no read waits for is not urgent. */
+    void handleProbe(Probe probe, boolean isUrgent) {
+        hasUrgentProbe |= isUrgent;
         queuedProbes.add(probe);
         if (queuedProbes.size() == ProbeMessage.MAX_BATCH_PROBE_COUNT) {
             sendBatch();
@@ -80,7 +86,10 @@ final class ProbeRelay {
         if (member == null) {
             return;
         }
-        silentMembers.remove(member);
+        Long missedBatchId = silentMembers.remove(member);
+        if (missedBatchId != null && answer.batchId() > missedBatchId) {
+            lossSpareEndNanos = context.loop().readNanos() + SPARE_MEMBER_NANOS;
+        }
         PendingBatch pending = batches.findRequest(answer.batchId());
         if (pending == null) {
             return;
@@ -115,6 +124,7 @@ final class ProbeRelay {
         var batch = new Batch(context.view().getNodeId(), ++lastBatchId, List.copyOf(queuedProbes));
         queuedProbes.clear();
         var pending = new PendingBatch(batch, selectTargets(), new HashSet<>(), new HashMap<>());
+        hasUrgentProbe = false;
         for (Probe probe : batch.probes()) {
             pending.probesByNonce.put(probe.nonce(), new PendingProbe(probe.nodeId(), new LinkedHashMap<>()));
         }
@@ -126,11 +136,13 @@ final class ProbeRelay {
     private Set<Endpoint> selectTargets() {
         List<Endpoint> members = directory.listMembers();
         Set<Endpoint> targets = new LinkedHashSet<>();
-        int spareCount = context.loop().readNanos() - spareMemberEndNanos < 0 ? 1 : 0;
+        long nowNanos = context.loop().readNanos();
+        int spareCount =
+                nowNanos - lossSpareEndNanos < 0 || (hasUrgentProbe && nowNanos - timeoutSpareEndNanos < 0) ? 1 : 0;
         for (int offset = 0; offset < members.size(); offset++) {
             boolean hasMajority = directory
                     .getMembership()
-                    .isMajority(member -> targets.contains(member) && !silentMembers.contains(member));
+                    .isMajority(member -> targets.contains(member) && !silentMembers.containsKey(member));
             if (hasMajority && spareCount-- == 0) {
                 break;
             }
@@ -140,13 +152,13 @@ final class ProbeRelay {
     }
 
     private void handleTimeout(PendingBatch pending) {
-        spareMemberEndNanos = context.loop().readNanos() + SPARE_MEMBER_NANOS;
-        silentMembers.retainAll(directory.listMembers());
+        timeoutSpareEndNanos = context.loop().readNanos() + SPARE_MEMBER_NANOS;
+        silentMembers.keySet().retainAll(directory.listMembers());
         for (Endpoint member : directory.listMembers()) {
             if (!pending.targets.contains(member)) {
                 link.sendToMember(member, pending.batch);
             } else if (!pending.responders.contains(member)) {
-                silentMembers.add(member);
+                silentMembers.putIfAbsent(member, pending.batch.batchId());
             }
         }
     }

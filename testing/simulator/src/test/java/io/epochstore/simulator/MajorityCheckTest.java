@@ -138,6 +138,18 @@ class MajorityCheckTest {
     }
 
     @Test
+    void lossAtTheMembersHardlyRaisesTheTailOfWrites() {
+        runWrites();
+        long baselineNanos = getLatencyNanos(0.99);
+        environment.addFilter((source, target, _) ->
+                (members.contains(source) || members.contains(target)) && environment.drawChance(0.01));
+        runWrites();
+
+        assertThat(failures).isEmpty();
+        assertThat(getLatencyNanos(0.99)).isLessThan(baselineNanos * 3 / 2);
+    }
+
+    @Test
     void twoSilentMembersCostNoTimeOnceTheyAreKnown() {
         members.subList(0, 2).forEach(environment.network::isolate);
         runEpochReads();
