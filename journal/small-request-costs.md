@@ -90,6 +90,29 @@ after it, so they stay reverted. The collector keeps its loop's CPU, as on a mac
 
 A closed loop of the 4 KiB mix with 64 callers on 3 CPUs lost nothing by the kept changes: the last run of each cluster had 60,700 and 57,700 ops/s before, and 61,600 and 62,600 after.
 
+## Why the loops take 10 cores at any rate
+
+**The number of packets does not depend on the rate.** Each client instance sends to each node on every tick of 1 ms. The whole benchmark has 201,000 TCP segments a second at 135,000 ops/s, 202,000 at 225,000 and 230,000 at 315,000,
+and its loops take 8.2, 8.8 and 9.6 cores. That is 8 µs for each further operation, on top of 7 cores, or 70 µs for each packet and its answer, with the wake-ups and the refilling of the CPU's caches.
+Nothing spins. Once a loop waits for a CPU, it reads several packets at once and becomes cheaper, which is why pacing showed no gain in saturated runs. The guests have no cycle or instruction counters.
+
+The rig for the next table is 5 nodes, one more that is added, and 3 members on 6 CPUs of a shared guest, with 4 client instances on 4 more. Each node has its load of 225,000 ops/s.
+Whole runs there differ by a factor of two, so the variants alternated every 3 s within one steady run. Each row includes the second.
+
+| Variant | Segments a second | Loops; clients (cores) | GET p50; p99 (ms) | PUT p99 | Kept |
+|---|---|---|---|---|---|
+| Before | 60,600 | 3.39; 2.48 | 1.2; 3.8 | 7.6 | |
+| Acknowledgments wait from 8,000 requests a second, instead of 24,000 | 55,100 | 3.32; 2.39 | 1.1; 3.4 | 7.3 | Yes |
+| A client's requests wait until 0.8 ms after the connection's last packet | 45,300 | 3.21; 2.28 | 1.1; 3.6 | 7.5 | Only for requests that a response has caused |
+| The same with 1.6 ms | 32,400 | 2.81; 2.02 | 1.8; 4.9 | 8.8 | No |
+| `poll_interval=1ms` | 51,900 | 2.93; 2.30 | 1.5; 4.6 | 8.7 | No |
+
+With ticks, the third row delays only the second round of misses. Callers without ticks would have every request delayed, hence the restriction. The table's runs also halved the frame rate from which a connection waits; that was not kept.
+The last two rows are a real trade of 1.2 ms for an eighth of the loops' time. Beside three busy processes they raised the p99 by 1.8 ms each, and by 3 together. Netty's pooled allocator changed nothing.
+
+**Cold code decides the tail more than the packets do.** After a warm-up of 50 s instead of 10, the rig had a steady p99 of 4; 8 ms at the load of 315,000 ops/s instead of about 10; 18, and its compilers took 0.08 cores instead of 0.9.
+See also [probe-costs](probe-costs.md), [thread-priorities](thread-priorities.md) and [misses-during-epochs](misses-during-epochs.md).
+
 ## What stands in the way
 
 1. **The 16 cores are full once nodes are added**, at any rate from 225,000 ops/s. Besides the loops, 5 to 7 cores go to compilers, the ledger, commits and transfers, and preempt the loops.

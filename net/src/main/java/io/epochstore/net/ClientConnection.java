@@ -59,6 +59,9 @@ final class ClientConnection extends FramedConnection {
     /** Covers the resolution of the kernel's clock, so that the previous response is no progress of the next request. */
     private static final long MIN_PROGRESS_NANOS = TimeUnit.MILLISECONDS.toNanos(15);
 
+    /** A busy client's next packet usually ends the wait sooner. See {@code journal/small-request-costs.md}. */
+    private static final long FOLLOW_UP_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(800);
+
     private final NettyTransport transport;
     private final Endpoint target;
     private final PendingRequests pendingRequests;
@@ -176,6 +179,9 @@ final class ClientConnection extends FramedConnection {
                             + getUnsentByteCount());
         }
         lastRequestNanos = nowNanos;
+        if (isClientLane()) {
+            loop.recordRequest();
+        }
         long requestId = pendingRequests.addRequest(handler, nowNanos, timeoutNanos, isExtensible(request));
         // The server counts a request's age from now, and must not drop content that a slow link has delivered at last.
         long serverTimeoutNanos = timeoutNanos + (isLargeWrite(request) ? Transport.MAX_EXTENSION_NANOS : 0);
@@ -286,6 +292,16 @@ final class ClientConnection extends FramedConnection {
         }
     }
 
+    /** A request that a response has caused, such as a miss's to its other replicas, would need a packet of its own. */
+    @Override
+    long getFlushIntervalNanos(Object body) {
+        return transport.isDeliveringResponse && isClientLane() ? FOLLOW_UP_INTERVAL_NANOS : 0;
+    }
+
+    private boolean isClientLane() {
+        return hello.lane() == Lane.INTERACTIVE && !hello.clientName().isEmpty();
+    }
+
     @Override
     int getMaxInputFrameBytes() {
         return isEstablished ? Limits.MAX_RESPONSE_FRAME_BYTES : Handshake.MAX_FRAME_BYTES;
@@ -377,7 +393,9 @@ final class ClientConnection extends FramedConnection {
         }
         Consumer<Response> handler = pendingRequests.removeAnsweredRequest(requestId);
         if (handler != null) {
+            transport.isDeliveringResponse = true;
             deliverResponse(handler, isExpired ? createTimeoutFailure() : response);
+            transport.isDeliveringResponse = false;
         }
     }
 

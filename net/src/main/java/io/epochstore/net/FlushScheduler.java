@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FlushScheduler {
     /** A loop with fewer requests has CPU time to spare, and delays nothing. */
-    static final int MIN_LOOP_REQUESTS_PER_MILLI = 24;
+    static final int MIN_LOOP_REQUESTS_PER_MILLI = 8;
 
     /** A connection with fewer frames would rarely get another while one waits. */
     private static final int MIN_CONNECTION_FRAMES_PER_MILLI = 2;

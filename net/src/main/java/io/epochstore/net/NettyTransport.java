@@ -36,6 +36,10 @@ public final class NettyTransport implements Transport {
     private static final long FULL_SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final HandshakeLimiter handshakeLimiter;
+
+    /** Set while the handler of a response runs. */
+    boolean isDeliveringResponse;
+
     private final NettyEventLoop loop;
     private final ProcessVersion version;
     private final @Nullable ClientCredentials credentials;
