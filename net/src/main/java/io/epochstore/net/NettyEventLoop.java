@@ -11,15 +11,12 @@ import io.netty.channel.SelectStrategy;
 import io.netty.channel.SelectStrategyFactory;
 import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollDatagramChannel;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.IntSupplier;
@@ -113,10 +110,6 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
     }
 
-    static Class<? extends DatagramChannel> getDatagramChannelType() {
-        return Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class;
-    }
-
     /** Returns the Netty loop, so that other channels can share this thread. */
     public io.netty.channel.EventLoop getNettyLoop() {
         return nettyLoop;
@@ -137,13 +130,18 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         pollPacer.setSaturationIntervalNanos(intervalNanos);
     }
 
-    /** Called on the loop, for each request that it serves. */
+    /** Called on the loop, for each request that it serves, or sends as a client. */
     void recordRequest() {
         openLoopDetector.recordRequest();
     }
 
     FlushScheduler getFlushScheduler() {
         return flushScheduler;
+    }
+
+    /** Has the loop's thread preempt others when it wakes. See {@link ThreadPriority#shortenTimeSlice}. */
+    public void shortenTimeSlice() {
+        execute(ThreadPriority::shortenTimeSlice);
     }
 
     /** Makes the loop serve its bulk connections itself. That saves a hand-off on a loop that has no small requests to delay. */

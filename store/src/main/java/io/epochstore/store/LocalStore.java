@@ -42,8 +42,10 @@ public final class LocalStore implements Closeable {
         this.disk = disk;
         this.loop = loop;
         StoreExecutors executors = new StoreExecutors(
-                createPool(createFactory(options.nodeName() + "-commit-"), 1),
-                createPool(createFactory(options.nodeName() + "-read-"), READ_THREAD_COUNT),
+                createPool(ThreadPriority.createShortSliceFactory(createFactory(options.nodeName() + "-commit-")), 1),
+                createPool(
+                        ThreadPriority.createShortSliceFactory(createFactory(options.nodeName() + "-read-")),
+                        READ_THREAD_COUNT),
                 createPool(createFactory(options.nodeName() + "-verify-"), BlobVerifier.MAX_BULK_TASKS),
                 createPool(
                         ThreadPriority.createLowPriorityFactory(createFactory(options.nodeName() + "-bulk-")),

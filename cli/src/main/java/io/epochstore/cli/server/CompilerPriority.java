@@ -6,70 +6,85 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the priority of the JVM's optimizing compiler follow its queue. Once the hot paths are compiled it would only delay requests,
- * since the first failure or drain makes every process recompile at once. But while it has a lasting backlog, a low priority keeps
- * a process on busy CPUs slow, and so its CPUs busy. See {@code journal/cold-start.md}.
+ * Gives the JVM's compilers a low priority unless the process is overloaded. They have a backlog for a minute after a start, and at the normal
+ * priority they would take the CPU from the event loops for milliseconds at a time. But a low priority keeps a cold process on busy CPUs
+ * slow, and so its CPUs busy. See {@code journal/thread-priorities.md}.
  */
 final class CompilerPriority {
     private static final Logger LOG = LoggerFactory.getLogger(CompilerPriority.class);
-    private static final String THREAD_NAME_PREFIX = "C2 Compiler";
-    private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
+    private static final String OPTIMIZER_NAME_PREFIX = "C2 Compiler";
+    private static final String BASELINE_NAME_PREFIX = "C1 Compiler";
+    private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(500);
     private static final int LOW_NICE_VALUE = 10;
     private static final int PRIO_PROCESS = 0;
 
-    /** An empty queue before this much work only shows that the load has not come yet. */
-    private static final Duration WARM_UP_CPU_TIME = Duration.ofSeconds(2);
+    /** The optimizing compiler needs about this long for the hottest methods. */
+    private static final Duration WARM_UP_CPU_TIME = Duration.ofSeconds(4);
 
-    // The thread runs or waits for a CPU exactly while its queue has a method.
-    private static final double IDLE_SHARE = 0.5;
-    private static final double BACKLOG_SHARE = 0.8;
-    private static final int BACKLOG_SAMPLE_COUNT = 3;
+    // Shares of the time in which a thread runs or waits for a CPU. A compiler does so exactly while its queue has a
+    // method.
+    private static final double BACKLOG_SHARE = 0.5;
+    private static final double COLD_OVERLOAD_SHARE = 0.8;
+    private static final double WARM_OVERLOAD_SHARE = 0.98;
 
-    private SchedulerSample lastSample;
-    private int backlogSampleCount;
+    /** The priority changes once this many consecutive samples ask for it. */
+    private static final int CHANGE_SAMPLE_COUNT = 2;
+
+    private final boolean canRaisePriority;
+    private int dissentingSampleCount;
     private boolean isLow;
 
-    CompilerPriority(SchedulerSample firstSample) {
-        lastSample = firstSample;
+    /** Without {@code canRaisePriority} a low priority is final, and so waits for the end of the warm-up. */
+    CompilerPriority(boolean canRaisePriority) {
+        this.canRaisePriority = canRaisePriority;
     }
 
     static void startControl() {
         Thread.ofPlatform().name("compiler-priority").daemon().start(() -> {
             try {
-                Optional<Path> taskDirectory = findThread(THREAD_NAME_PREFIX);
-                if (taskDirectory.isPresent()) {
-                    controlThread(taskDirectory.get());
+                Optional<Path> optimizer = findThread(OPTIMIZER_NAME_PREFIX);
+                if (optimizer.isPresent()) {
+                    controlThreads(
+                            optimizer.get(), findThread(BASELINE_NAME_PREFIX).orElse(optimizer.get()));
                 }
             } catch (IOException | InterruptedException e) {
-                LOG.debug("the compiler keeps its priority", e);
+                LOG.debug("the compilers keep their priority", e);
             }
         });
     }
 
     /** Returns the directory in {@code /proc} of a thread of this process whose name starts with {@code namePrefix}. */
     static Optional<Path> findThread(String namePrefix) throws IOException {
-        try (Stream<Path> taskDirectories = Files.list(Path.of("/proc/self/task"))) {
-            return taskDirectories
-                    .filter(directory -> hasName(directory, namePrefix))
-                    .findFirst();
-        }
+        return listThreads().stream()
+                .filter(directory -> hasName(directory, namePrefix))
+                .findFirst();
     }
 
-    /** Returns whether the thread should have the low priority from now on. */
-    boolean recordSample(SchedulerSample sample) {
-        long busyNanos = sample.runNanos() - lastSample.runNanos() + sample.waitNanos() - lastSample.waitNanos();
-        double busyShare = (double) busyNanos / (sample.timeNanos() - lastSample.timeNanos());
-        lastSample = sample;
-        backlogSampleCount = busyShare >= BACKLOG_SHARE ? backlogSampleCount + 1 : 0;
-        isLow = isLow
-                ? backlogSampleCount < BACKLOG_SAMPLE_COUNT
-                : busyShare < IDLE_SHARE && sample.runNanos() >= WARM_UP_CPU_TIME.toNanos();
+    /**
+     * Returns whether the compilers should have the low priority from now on.
+     *
+     * @param optimizerRunNanos the CPU time of the optimizing compiler so far
+     * @param maxBusyShare that of the busiest other thread since the last sample
+     */
+    boolean recordSample(long optimizerRunNanos, double maxBusyShare) {
+        boolean isCold = optimizerRunNanos < WARM_UP_CPU_TIME.toNanos();
+        boolean shouldBeLow =
+                isCold ? canRaisePriority && maxBusyShare < COLD_OVERLOAD_SHARE : maxBusyShare < WARM_OVERLOAD_SHARE;
+        dissentingSampleCount = shouldBeLow == isLow ? 0 : dissentingSampleCount + 1;
+        if (dissentingSampleCount == CHANGE_SAMPLE_COUNT) {
+            dissentingSampleCount = 0;
+            isLow = shouldBeLow;
+        }
         return isLow;
     }
 
@@ -86,16 +101,71 @@ final class CompilerPriority {
                 statistics.substring(statistics.lastIndexOf(')') + 2).split(" ", -1)[16]);
     }
 
-    private static void controlThread(Path taskDirectory) throws IOException, InterruptedException {
-        int normalNiceValue = readNiceValue(taskDirectory);
-        var priority = new CompilerPriority(SchedulerSample.read(taskDirectory));
+    private static void controlThreads(Path optimizer, Path baseline) throws IOException, InterruptedException {
+        int normalNiceValue = readNiceValue(optimizer);
+        var priority = new CompilerPriority(testPriorityRaise());
+        SchedulerSample lastSample = SchedulerSample.read(optimizer);
+        Map<Path, SchedulerSample> lastSamples = Map.of();
         while (normalNiceValue < LOW_NICE_VALUE) {
             Thread.sleep(SAMPLE_INTERVAL);
+            SchedulerSample sample = SchedulerSample.read(optimizer);
+            // Without a backlog the priority hardly matters, so a warm process reads only one file.
+            Map<Path, SchedulerSample> samples = computeBusyShare(lastSample, sample) >= BACKLOG_SHARE
+                    ? sampleOtherThreads(List.of(optimizer, baseline))
+                    : Map.of();
             boolean wasLow = priority.isLow;
-            if (priority.recordSample(SchedulerSample.read(taskDirectory)) != wasLow) {
-                setNiceValue(taskDirectory, wasLow ? normalNiceValue : LOW_NICE_VALUE);
+            boolean isFirstOfBacklog = lastSamples.isEmpty() && !samples.isEmpty();
+            if (!isFirstOfBacklog
+                    && priority.recordSample(sample.runNanos(), computeMaxBusyShare(lastSamples, samples)) != wasLow) {
+                setNiceValue(optimizer, wasLow ? normalNiceValue : LOW_NICE_VALUE);
+                setNiceValue(baseline, wasLow ? normalNiceValue : LOW_NICE_VALUE);
+            }
+            lastSample = sample;
+            lastSamples = samples;
+        }
+    }
+
+    /** Lowers the calling thread's priority by one step, and returns whether it could undo that. */
+    private static boolean testPriorityRaise() throws IOException {
+        Path currentThread = Path.of("/proc/thread-self").toRealPath();
+        int niceValue = readNiceValue(currentThread);
+        setNiceValue(currentThread, niceValue + 1);
+        setNiceValue(currentThread, niceValue);
+        return readNiceValue(currentThread) == niceValue;
+    }
+
+    private static List<Path> listThreads() throws IOException {
+        try (Stream<Path> taskDirectories = Files.list(Path.of("/proc/self/task"))) {
+            return taskDirectories.toList();
+        }
+    }
+
+    private static Map<Path, SchedulerSample> sampleOtherThreads(List<Path> compilers) throws IOException {
+        Map<Path, SchedulerSample> samples = new HashMap<>();
+        for (Path thread : listThreads()) {
+            try {
+                samples.put(thread, SchedulerSample.read(thread));
+            } catch (IOException _) {
+                // The thread has ended.
             }
         }
+        samples.keySet().removeAll(compilers);
+        return samples;
+    }
+
+    private static double computeMaxBusyShare(
+            Map<Path, SchedulerSample> earlierSamples, Map<Path, SchedulerSample> samples) {
+        return samples.entrySet().stream()
+                .filter(entry -> earlierSamples.containsKey(entry.getKey()))
+                .mapToDouble(entry ->
+                        computeBusyShare(Objects.requireNonNull(earlierSamples.get(entry.getKey())), entry.getValue()))
+                .max()
+                .orElse(0);
+    }
+
+    private static double computeBusyShare(SchedulerSample earlier, SchedulerSample later) {
+        long busyNanos = later.runNanos() - earlier.runNanos() + later.waitNanos() - earlier.waitNanos();
+        return (double) busyNanos / (later.timeNanos() - earlier.timeNanos());
     }
 
     private static boolean hasName(Path taskDirectory, String namePrefix) {

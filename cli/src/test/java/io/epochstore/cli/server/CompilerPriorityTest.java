@@ -16,8 +16,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class CompilerPriorityTest {
-    private SchedulerSample sample = new SchedulerSample(0, 0, 0, 0);
-    private final CompilerPriority priority = new CompilerPriority(sample);
+    private static final long COLD_NANOS = 1_000_000_000L;
+    private static final long WARM_NANOS = 5_000_000_000L;
 
     @Test
     void measuresAndLowersOnlyTheNamedThread() throws Exception {
@@ -48,32 +48,38 @@ class CompilerPriorityTest {
     }
 
     @Test
-    void staysNormalBeforeTheLoadAndThroughoutABacklog() {
-        assertThat(recordSeconds(10, 0.05, 0)).containsOnly(false);
-        assertThat(recordSeconds(60, 0.2, 0.8)).containsOnly(false);
-        assertThat(recordSeconds(1, 0.1, 0.1)).containsOnly(true);
+    void staysNormalWhileAColdProcessIsBusy() {
+        var priority = new CompilerPriority(true);
+
+        assertThat(recordSamples(priority, 20, COLD_NANOS, 0.9)).containsOnly(false);
+        assertThat(recordSamples(priority, 2, WARM_NANOS, 0.9)).containsExactly(false, true);
     }
 
     @Test
-    void returnsToNormalForALastingBacklogButNotForABurst() {
-        recordSeconds(5, 1, 0);
-        recordSeconds(1, 0, 0);
+    void returnsToNormalForALastingOverloadButNotForABurst() {
+        var priority = new CompilerPriority(true);
+        assertThat(recordSamples(priority, 2, COLD_NANOS, 0.1)).containsExactly(false, true);
 
-        assertThat(recordSeconds(2, 0.1, 0.9)).containsOnly(true);
-        assertThat(recordSeconds(1, 0, 0)).containsOnly(true);
-        assertThat(recordSeconds(4, 0.1, 0.9)).containsExactly(true, true, false, false);
+        assertThat(recordSamples(priority, 1, WARM_NANOS, 1)).containsOnly(true);
+        assertThat(recordSamples(priority, 1, WARM_NANOS, 0.9)).containsOnly(true);
+        assertThat(recordSamples(priority, 3, WARM_NANOS, 1)).containsExactly(true, false, false);
     }
 
-    /** Returns for each second whether the priority is low after it. */
-    private List<Boolean> recordSeconds(int count, double runShare, double waitShare) {
+    @Test
+    void staysNormalUntilWarmIfThePriorityCannotBeRaised() {
+        var priority = new CompilerPriority(false);
+
+        assertThat(recordSamples(priority, 20, COLD_NANOS, 0)).containsOnly(false);
+        assertThat(recordSamples(priority, 20, WARM_NANOS, 1)).containsOnly(false);
+        assertThat(recordSamples(priority, 2, WARM_NANOS, 0.5)).containsExactly(false, true);
+    }
+
+    /** Returns for each sample whether the priority is low after it. */
+    private static List<Boolean> recordSamples(
+            CompilerPriority priority, int count, long optimizerRunNanos, double maxBusyShare) {
         List<Boolean> results = new ArrayList<>();
         for (int index = 0; index < count; index++) {
-            sample = new SchedulerSample(
-                    sample.timeNanos() + 1_000_000_000,
-                    sample.runNanos() + (long) (runShare * 1e9),
-                    sample.waitNanos() + (long) (waitShare * 1e9),
-                    0);
-            results.add(priority.recordSample(sample));
+            results.add(priority.recordSample(optimizerRunNanos, maxBusyShare));
         }
         return results;
     }

@@ -66,6 +66,7 @@ public final class LedgerProcess implements AutoCloseable {
         MemberIdentity identity = directory.loadIdentity(config.clusterId(), address);
 
         coordinatorLoop = resources.addResource(new NettyEventLoop("ledger", this::reportCrash));
+        coordinatorLoop.shortenTimeSlice();
         NettyEventLoop raftLoop = resources.addResource(new NettyEventLoop("ledger-raft", this::reportCrash));
         NettyEventLoop adminLoop = resources.addResource(new NettyEventLoop("ledger-admin", this::reportCrash));
         MemberClient raftClient = new MemberClient(raftLoop, config.createTransport(raftLoop));

@@ -74,6 +74,7 @@ public final class NodeProcess implements AutoCloseable {
         resources = new ResourceStack(config.name());
         loop = resources.addResource(new NettyEventLoop(config.name() + "-replica", this::handleUncaughtException));
         loop.lowerHelperPriority();
+        loop.shortenTimeSlice();
     }
 
     /**
