@@ -215,7 +215,7 @@ public final class StorageNode implements RequestHandler {
                 majorityCheck.readFreshEpoch(epoch ->
                         responder.accept(epoch == 0 ? majorityCheck.createFailure() : new Response.FreshEpoch(epoch)));
             case SyncRequest syncRequest -> sync.handleRequest(syncRequest, responder);
-            case Request.GetMap getMap -> responder.accept(view.createUpdate(getMap.afterEpoch()));
+            case Request.GetMap getMap -> view.awaitUpdate(getMap.afterEpoch(), responder);
             case Request.Ping _ -> responder.accept(controlHandler.answerPing());
             case Request.PaddedPing _ -> responder.accept(controlHandler.answerPaddedPing());
             case Request.PingPeer ping -> controlHandler.pingPeer(ping.nodeId(), responder);

@@ -203,6 +203,17 @@ class StorageNodeTest extends NodeTestBase {
     }
 
     @Test
+    void answersAMapRequestOnceItHasTheEpochThatItHasReported() {
+        ledger.publishNode(ledger.getMap().getNode(3));
+        assertThat(call(0, new GetFreshEpoch())).isEqualTo(new FreshEpoch(firstEpoch + 1));
+        assertThat(nodes.getFirst().getReportedEpoch()).isEqualTo(firstEpoch);
+
+        Response response = call(0, new Request.GetMap(firstEpoch, 0));
+
+        assertThat(((Response.MapUpdate) response).epoch()).isEqualTo(firstEpoch + 1);
+    }
+
+    @Test
     void countsNoLedgerMemberThatHasNotCaughtUp() {
         ledger.isStarting = true;
         assertFailure(call(0, new Put(firstEpoch, DIGEST, CONTENT)), ErrorCode.NO_QUORUM);

@@ -15,7 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 
 /**
- * Commits sync reports (P7) at most twice a second, and less often in a large cluster, since every process has to fetch each epoch. Below version 4 each also costs a writing client a retry. While the retries are
+ * Commits sync reports (P7) at most twice a second, and less often in a large or busy cluster, since every process has to fetch each epoch. Below version 4 each also costs a writing client a retry. While the retries are
  * slow it commits less often, or each would find its epoch stale again. See {@code journal/restart-overload.md}.
  */
 final class ReportBatcher {
@@ -27,6 +27,14 @@ final class ReportBatcher {
 
     /** Bounds what a slow client can add to each wave of a drain or repair. */
     private static final long MAX_PAUSE_MICROS = TimeUnit.SECONDS.toMicros(3);
+
+    /**
+     * Misses wait while an epoch is on its way to their client, and every process spends CPU time on it. So the pause grows with the
+     * mean request rate of a node, up to {@link #MAX_LOAD_PAUSE_MICROS}. See {@code journal/misses-during-epochs.md}.
+     */
+    private static final long PAUSE_MICROS_PER_REQUEST_PER_SECOND = 125;
+
+    private static final long MAX_LOAD_PAUSE_MICROS = TimeUnit.MILLISECONDS.toMicros(1500);
 
     /** A write that leaves just before an epoch needs half a retry's time to be refused, and then the retry. */
     private static final int RETRIES_PER_PAUSE = 2;
@@ -125,13 +133,22 @@ final class ReportBatcher {
     }
 
     private long computePauseNanos() {
-        long retryMicros = heartbeats.observeNodes().values().stream()
+        List<NodeObservation> nodes = heartbeats.observeNodes().values().stream()
                 .filter(NodeObservation::isResponsive)
+                .toList();
+        long retryMicros = nodes.stream()
                 .mapToLong(node -> node.getStatistics().writeRetryMicros())
                 .max()
                 .orElse(0);
+        double requestsPerSecond = nodes.stream()
+                .mapToDouble(
+                        node -> node.traffic().readsPerSecond() + node.traffic().writesPerSecond())
+                .average()
+                .orElse(0);
+        long loadMicros =
+                Math.min((long) (requestsPerSecond * PAUSE_MICROS_PER_REQUEST_PER_SECOND), MAX_LOAD_PAUSE_MICROS);
         long spacingMicros = TimeUnit.NANOSECONDS.toMicros(EPOCH_SPACINGS_PER_PAUSE * ledger.getEpochSpacingNanos());
         long pauseMicros = Math.max(RETRIES_PER_PAUSE * retryMicros, spacingMicros);
-        return TimeUnit.MICROSECONDS.toNanos(Math.min(pauseMicros, MAX_PAUSE_MICROS));
+        return TimeUnit.MICROSECONDS.toNanos(Math.clamp(pauseMicros, loadMicros, MAX_PAUSE_MICROS));
     }
 }

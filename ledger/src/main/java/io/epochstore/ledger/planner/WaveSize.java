@@ -19,8 +19,8 @@ final class WaveSize {
     /** The request rate of one node at which a wave has half of that size. */
     private static final double HALVING_REQUESTS_PER_SECOND = 2;
 
-    /** Well above the time from the end of a partition's copy to the start of its successor's, which is up to 1.5 s under load. */
-    private static final long MIN_WAVE_SECONDS = 3;
+    /** Well above the time from the end of a partition's copy to the start of its successor's, which is up to 2.5 s under load. */
+    private static final long MIN_WAVE_SECONDS = 5;
 
     private final long baseBytes;
     private final long meanPartitionBytes;

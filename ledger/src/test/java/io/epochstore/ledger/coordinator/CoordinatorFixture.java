@@ -106,6 +106,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         long reclaimableBytes;
         long movedBytes;
         long writeRetryMicros;
+        long readsPerSecond;
         long freeBytes = LedgerFixture.CAPACITY_BYTES;
 
         FakeNode(NodeProfile profile, UUID storeId) {
@@ -309,7 +310,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                         node.movedBytes,
                         0,
                         3,
-                        0,
+                        node.readsPerSecond * TimeUnit.NANOSECONDS.toMillis(loop.readNanos()) / 1000,
                         0,
                         0,
                         0,

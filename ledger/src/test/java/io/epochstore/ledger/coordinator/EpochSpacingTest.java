@@ -53,6 +53,21 @@ class EpochSpacingTest {
         fixture = new CoordinatorFixture(nodeCount, 10);
         fixture.nodes.get("node-1").writeRetryMicros = TimeUnit.MILLISECONDS.toMicros(retryMillis);
         fixture.runSeconds(1);
+
+        assertReportSpacing(expectedMillis);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2000, 500", "50000, 1500"})
+    void spacesReportsByTheRequestRate(long readsPerSecond, long expectedMillis) {
+        fixture = new CoordinatorFixture(40, 10);
+        fixture.nodes.values().forEach(node -> node.readsPerSecond = readsPerSecond);
+        fixture.runSeconds(30);
+
+        assertReportSpacing(expectedMillis);
+    }
+
+    private void assertReportSpacing(long expectedMillis) {
         fixture.appendedCommands.clear();
         for (int number = 2; number <= 40; number++) {
             fixture.restartNode("node-" + number);

@@ -207,7 +207,7 @@ class OperationTest {
 
         fixture.movedBytesPerSecond = 40 << 20;
 
-        assertThat(fixture.applyPlan()).hasSize(30 - 4);
+        assertThat(fixture.applyPlan()).hasSize(50 - 4);
     }
 
     @Test

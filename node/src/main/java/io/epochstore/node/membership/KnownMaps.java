@@ -43,6 +43,10 @@ final class KnownMaps {
         return adoptedHistory.equals(ledgerHistory);
     }
 
+    long getAttestedEpoch() {
+        return attestedEpoch;
+    }
+
     void recordAttestedEpoch(long epoch) {
         attestedEpoch = Math.max(attestedEpoch, epoch);
     }

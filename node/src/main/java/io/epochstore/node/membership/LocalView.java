@@ -209,6 +209,15 @@ public final class LocalView {
         return maps.getRoutingHistory().createUpdate(afterEpoch);
     }
 
+    /**
+     * As {@link #createUpdate}, but waits for a newer map that a ledger member has named. A client that has read that epoch through this
+     * node then gets its map as soon as the node does, instead of polling for it.
+     */
+    public void awaitUpdate(long afterEpoch, Consumer<? super MapUpdate> callback) {
+        boolean isImminent = afterEpoch == getRoutingEpoch() && afterEpoch < maps.getAttestedEpoch();
+        awaitEpoch(isImminent ? afterEpoch + 1 : 0, () -> callback.accept(createUpdate(afterEpoch)));
+    }
+
     /** Whether the node is registered and at {@code epoch} or later. */
     public boolean isAtLeast(long epoch) {
         return self != null && getMapEpoch() >= epoch;
