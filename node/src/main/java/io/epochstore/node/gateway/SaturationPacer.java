@@ -3,7 +3,6 @@ package io.epochstore.node.gateway;
 import io.epochstore.core.process.SchedulerSample;
 import io.epochstore.core.runtime.EventLoop;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
@@ -17,7 +16,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SaturationPacer {
     private static final Logger LOG = LoggerFactory.getLogger(SaturationPacer.class);
-    private static final Path THREAD_DIRECTORY = Path.of("/proc/thread-self");
 
     static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
@@ -69,7 +67,7 @@ final class SaturationPacer {
                 // An idle loop reads no file. Its next sample then spans the idle time, and so only starts a
                 // measurement.
                 if (intervalNanos > 0 || isBusy(addedCount, SAMPLE_INTERVAL_NANOS)) {
-                    listener.accept(recordSample(SchedulerSample.read(THREAD_DIRECTORY), addedCount));
+                    listener.accept(recordSample(SchedulerSample.read(SchedulerSample.OWN_DIRECTORY), addedCount));
                 }
             } catch (IOException e) {
                 LOG.debug("no pacing without scheduler statistics", e);

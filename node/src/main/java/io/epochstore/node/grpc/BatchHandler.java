@@ -79,12 +79,12 @@ record BatchHandler(BlobService service, CheckQueue checks) {
                     IntStream.range(0, blobs.size())
                             .filter(index -> !blobs.get(index).isPresent(savedSizes))
                             .forEach(index -> response.addMissingBlobDigests(request.getBlobDigests(index)));
-                    call.sendResponse(response.build());
                     onEnd.run();
+                    call.sendResponse(response.build());
                 },
                 failure -> {
-                    call.sendStatus(ApiStatuses.convertFailure(failure));
                     onEnd.run();
+                    call.sendStatus(ApiStatuses.convertFailure(failure));
                 });
     }
 

@@ -3,6 +3,7 @@ package io.epochstore.node.grpc;
 import static io.epochstore.grpc.GrpcRoute.createForSingleRequest;
 
 import io.epochstore.core.Limits;
+import io.epochstore.core.process.SchedulerSample;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.grpc.CacheMethods;
 import io.epochstore.grpc.GrpcCall;
@@ -38,7 +39,7 @@ public final class CacheServices {
     public static List<GrpcRoute<?, ?>> createRoutes(
             EventLoop loop, BlobService service, ActionCache actionCache, WriteRegistry writes) {
         ZstdLibrary.tryLoadLibrary(loop);
-        var batches = new BatchHandler(service, new CheckQueue(loop));
+        var batches = new BatchHandler(service, new CheckQueue(loop, SchedulerSample::readOwnWaitNanos));
         var actions = new ActionCacheHandler(actionCache);
         return List.of(
                 createForSingleRequest(CacheMethods.GET_ACTION_RESULT, Role.READ, actions::getResult),

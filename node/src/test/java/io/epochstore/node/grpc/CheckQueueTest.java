@@ -8,10 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckQueueTest {
     private final Scheduler scheduler = new Scheduler(1);
-    private final CheckQueue queue = new CheckQueue(scheduler.createLoop());
+    private long cpuWaitNanos;
+    private final CheckQueue queue = new CheckQueue(scheduler.createLoop(), () -> cpuWaitNanos);
     private final List<Runnable> endActions = new ArrayList<>();
 
     @Test
@@ -54,6 +57,27 @@ class CheckQueueTest {
         scheduler.runFor(Duration.ofMillis(1));
 
         assertThat(startedNames).containsExactly("cancelled", "new");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slotPausesAfterAWaitForCpusOnlyWhileChecksAreCancelled(boolean hasCancellation) {
+        addLargeChecks(CheckQueue.SLOT_COUNT);
+        queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS + 1, () -> hasCancellation, onEnd -> {
+            if (!hasCancellation) {
+                endActions.add(onEnd);
+            }
+        });
+        addLargeChecks(1);
+        Duration cpuWait = Duration.ofMillis(100);
+        cpuWaitNanos += cpuWait.toNanos();
+
+        endActions.getFirst().run();
+        scheduler.runFor(cpuWait.multipliedBy(CheckQueue.PAUSE_FACTOR).minusMillis(10));
+        assertThat(endActions).hasSize(CheckQueue.SLOT_COUNT + (hasCancellation ? 0 : 1));
+
+        scheduler.runFor(Duration.ofMillis(20));
+        assertThat(endActions).hasSize(CheckQueue.SLOT_COUNT + 1);
     }
 
     private void addLargeChecks(int checkCount) {
