@@ -121,7 +121,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [grpc](grpc.md) | grpc-java on the HTTP port's connections | A port of its own; own gRPC framing; `NOT_FOUND` for an unknown upload or a wrong size |
 | [grpc-data-path](grpc-data-path.md) | Large reads go from their chunks to the HTTP/2 encoder, and are encrypted 256 KiB at a time | Parsing uploads in place; larger frames; own DATA frames; loops of normal priority |
 | [grpc-transport](grpc-transport.md) | An own HTTP/2 server on Netty's frame reader. Connections and small calls are on the request loops, and a large call moves | grpc-java's server; moving the connection; gRPC loops of normal priority; DATA frames without a copy |
-| [small-front-ends](small-front-ends.md) | A busy gateway that waits for CPUs polls in intervals, with its replica | `SCHED_BATCH`; holding only writes; a higher priority for the compiler |
+| [small-front-ends](small-front-ends.md) | Where a small HTTPS or gRPC request's time goes. Polling in intervals on saturated CPUs is a switch | Pacing by default; `SCHED_BATCH`; holding only writes; a higher priority for the compiler |
 | [grpc-flow-control](grpc-flow-control.md) | Calls wait for one of 256 slots, in turns by connection | Shedding by queueing delay; slots without a time limit |
 | [namespace-front-ends](namespace-front-ends.md) | Action keys by namespace ID; token limits by name, on the token's line | **Keys by name; a second file of limits**; refusing a name by a stale map |
 | [cache-entries](cache-entries.md) | A file for each entry, on the partition's current set, with tombstones | Values in blobs; a log; a second placement; reading one replica |

@@ -31,7 +31,7 @@ Netty's `DefaultHttp2FrameReader` and its HPACK classes parse and validate. The 
 | Errors | A malformed message fails its call. A violation of HTTP/2 closes the connection, which RFC 9113 permits for stream errors too: some versions of Netty's reader keep stale state after those |
 | Small compressed writes | Decoded in one step. A reserved decoder takes 512 KiB, so 256 of them would fill a request loop's budget |
 
-**Costs.** A protocol implementation to maintain. An upload above 160 KiB waits one round trip for its window. A node encrypts gRPC content on `gateway-threads` loops, 1 by default, instead of on 2 bulk loops.
+**Costs.** A protocol implementation to maintain. Small calls that saturate the CPUs now starve large ones, as over HTTP: a preload of 2,048 concurrent writes timed out on 3 busy CPUs, and now ramps up. An upload above 160 KiB waits one round trip for its window. A node encrypts gRPC content on `gateway-threads` loops, 1 by default, instead of on 2 bulk loops.
 
 ## Results
 
@@ -65,3 +65,5 @@ So gRPC adds 200 to 300 µs, and the target of 1,620 is below what HTTP costs. I
 | grpc-java, with slices given to its encoder ([grpc-data-path](grpc-data-path.md)) | The second column above |
 | This server, with two hand-offs for each chunk | The third: 2 to 3% less by the medians, which is within the noise |
 | DATA frames without a copy | Not built. A header between two slices becomes a TLS record of its own, 64 more for each MiB on both ends, to save 3% |
+
+With the later changes of the shared path, and only two other loads on that guest, a GET cost 3,381, 3,019 and 2,868 µs. A PUT was not timed there. **Both targets for 1 MiB are missed.**

@@ -8,5 +8,9 @@
 - **Cost.** Such a lookup takes as long as the replicas need to read the outputs. A client with a shorter timeout gets that timeout instead of a miss. Outputs that take over 50 s, or over 3 s
   in a surge of large lookups, still miss.
 - **Measured** on a shared machine, one run each: 1 GiB was a miss after 3 s, and is now a hit after 21 s. 4 GiB still missed, after 50 s.
+- **Second fix.** A slice held one large output, so the replicas read one at a time. Outside a surge it now holds 16. The extension ends at 5/6 of the client's own timeout instead of at 50 s, or when the client disconnects.
+  2 GiB was a hit after 3.4 s on a busy machine, in one run. A run of the reproduction with its 4 GiB was stopped before its result.
+- **What remains is a limit.** A hit needs a verification that began at most 30 s before the lookup, so outputs that take longer to read than the client waits need a longer timeout, or `verification_max_age`.
+- **A wrong guess.** One huge output does not exceed the 5 s of an existence check: its deadline already follows the verification.
 - **Not built.** Answering from the indexes would bring back hits on corrupt outputs. Remembering a verification for longer than 30 s would do so in part, and not help a first lookup.
-- **Tests.** Two cases of `OutputVerifierTest` fail without the extension. `bin/reproduce large-action-misses-in-every-build` wants a hit for 4 GiB within 10 s, and is expected to fail unless the disk is that fast.
+- **Tests.** Two cases of `OutputVerifierTest` fail without the extension, and three more cover the second fix. `bin/reproduce large-action-misses-in-every-build` wants a hit for 4 GiB within 10 s, and is expected to fail unless the disk is that fast.

@@ -12,3 +12,9 @@
 |---|---|---|---|
 | Before | 38 | 4,555; 3,555 | 3,916 |
 | Small calls on the request loops | 5, all large | 447; 132 | 3,670 |
+| Also with the pauses; two runs beside builds on the same CPUs | 19; 25, all large | 455, 840; 291, 463 | 3,539; 3,359 |
+
+**So the scaled workload still fails, and the pauses show no gain in it**: their evidence is the test program alone. Even the full share of nice 10 is too little beside starting JVMs on 3 CPUs.
+
+The whole `large.json` over gRPC with TLS, in memory on 12 CPUs of an idle Zen 3 guest, had no failed or wrong operation in one run. It missed its latency limits: the p99 of small GETs was 235 ms in the window of the add, and 8 to 32 ms
+in the others, with a generator that was itself 9 to 26 ms late.

@@ -55,8 +55,12 @@ public final class Gateway implements AutoCloseable {
      */
     private static final Duration CACHE_LOAD_TIMEOUT = Duration.ofSeconds(30);
 
-    /** Answers each request at once also on saturated CPUs, which lowers the peak rate. See {@code journal/small-front-ends.md}. */
-    private static final boolean IS_PACING_DISABLED = Boolean.getBoolean("epochstore.gateway.unpaced");
+    /**
+     * Enables the {@link SaturationPacer}. Polling in intervals saves a quarter of the CPU time of warm servers that share saturated CPUs. It is
+     * off by default, since it gained nothing in a server's first minute. Turn it on where several nodes share few CPUs under a lasting load
+     * of small requests. See {@code journal/small-front-ends.md}.
+     */
+    private static final boolean IS_PACED = Boolean.getBoolean("epochstore.gateway.paced");
 
     private record Shard(NettyEventLoop loop, ProtocolClient client, EntryClient entries) {}
 
@@ -175,7 +179,7 @@ public final class Gateway implements AutoCloseable {
                 isBulk ? limits.bulkLoopBytes() : limits.requestLoopBytes(),
                 new HotBlobCache(limits.smallCacheBytes(), () -> loop.readNanos() / HotBlobCache.LIFETIME_NANOS),
                 isBulk);
-        if (!isBulk && !IS_PACING_DISABLED) {
+        if (!isBulk && IS_PACED) {
             boolean pacesReplica = servicesByLoop.isEmpty();
             loop.execute(() -> SaturationPacer.startControl(loop, service::getSmallOperationCount, intervalNanos -> {
                 loop.setSaturationPollInterval(intervalNanos);
