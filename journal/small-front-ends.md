@@ -66,7 +66,7 @@ every 100 ms, and lengthens the interval by 1 ms while the loop waits for a CPU 
 Only a gateway sets it, also for its node's replica, so a native load is never paced.
 
 **It is off by default.** In the timed runs of the comparison it gained nothing, and seems to cost up to a tenth. The controller itself was not timed on warm servers, where the fixed interval had gained a quarter.
-These clusters also have the [later compilation policy](compilation-policy.md).
+These clusters also have the later compilation policy, which follows the profiles of the training.
 
 | Clusters side by side | Protocol | Paced | Not paced |
 |---|---|---|---|
