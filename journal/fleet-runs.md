@@ -68,3 +68,28 @@ On the same cluster afterwards, with 249 nodes. No answer was wrong, and none of
 
 At a quarter of the load a write waited 12 ms for the majority and 3 for the disk. Each member answered 20,000 probes a second on a machine that was 60% busy. Doubling `majority_probe_rate` did not raise that rate, and
 the wait grew to 20 ms while two members lost a fifth of their CPU time. So the budget is not the limit. The wait is that of the slowest of three round trips, whose p99 is 100 ms here.
+
+## 1,000 nodes
+
+Commit `06a1a327`, which has both changes above. One run of the unchanged `thousand-nodes.json` with TLS, 65,536 partitions and 1,024 separate clients. The caches came with the package, and the nodes that the schedule kills had JVMs of their own.
+
+**No answer was wrong, none of 2.6 million blobs was lost, and every event ended as expected. But 28,941 of 18 million operations failed, so the run is not correct.** No generator machine was faulty by its control.
+
+| Step | Result |
+|---|---|
+| Start | 1,080 nodes were registered about a minute after the copy of the package began, and the first `add` of 1,000 took 5 s. With a JVM for each node, no preload had ever succeeded |
+| Drain of 40 | Accepted after 15 s, and done after 29 s |
+| Add of 80; retire of a dead node; retire of the 40 | 34 s; 6 s; 22 s, without a declared loss |
+| Ledger failover | One failed operation |
+| Latency, p50; p99 in ms | GET 4.3; 408. PUT 29; 487. A check of 20 digests 22; 872. The control about 3.5; 100 |
+| Epochs | 108 in 180 s |
+| Nodes' cores | 124 to 174 |
+
+All but 3 failures were on 4 of the 32 generator machines, from 30 to 75 s. In those seconds other guests took 37 to 67% of their CPU time, 1 to 6% was idle, and their loops were up to 2.9 s late.
+25,900 were still reads that the client shed: the tunnel shares those CPUs, so it really queued and caused retransmissions, up to 20,000 in 5 s. The PUTs of the same clients, which have no such window, nearly all arrived in time.
+
+## What stands in the way
+
+1. **The machines have no reserve.** The next runs need 4 cores for each storage node, and generator machines that are half idle.
+2. A client that is short of CPU time still sheds reads, if its network stack is short of it too.
+3. A PUT's wait for the majority is 3 to 8 round trips of the control.
