@@ -66,3 +66,8 @@ For `default`, 0.3.0 and this code alternated in one JVM, in 40 bursts each. An 
 | With the last generation's sums cached, and one shared empty page table | +3.8%, +11.8%, +2.2%, +6.3% | −0.3%, +0.4%, +2.6%, +0.6% |
 
 The change made no measurable difference. An append costs about 0.2 µs more than in 0.3.0. Separate JVMs were too noisy to compare: 0.3.0's own reads varied from 3.5 to 3.9 µs.
+
+## The cost in `churn.json`
+
+With TLS, 135,000 ops/s in memory and the servers on 16 cores of an idle guest, alternating. Before the claims (`8124a65c`) the servers used 865, 825 and 824 CPU seconds. With namespaces, deletion, chunk tags and that
+interval's fixes (`773cfb31`) they used 841, 836 and 846: **2.0% more** by the medians. The cores were 86 to 90% busy, and the loops batch more as they fill, which can hide a part of a difference.
