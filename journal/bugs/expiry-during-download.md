@@ -11,3 +11,4 @@ And if only the first chunks were in the gateway's cache, every retry sent them,
 **Fix.** Before the first chunk, the result is "not found". After it, the error says that the blob was removed, and why that can be. Both discard the cached chunks.
 
 **Tests.** `RemovalDuringDownloadTest`.
+A repetition of the seed for 150 s after the fix had no such error. On its overloaded CPUs, it reported only timeouts of requests from the first 4 s.
