@@ -159,6 +159,8 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [jvm-options](jvm-options.md) | The serial collector, an ahead-of-time cache, and a late low priority for C2 | G1; no uncommon traps; compilers at low priority from the start |
 | [warm-up](warm-up.md) | Eager compilation | Late C2; extended training; a warm-up in the process; a ramp of a restarted node's reads |
 | [cold-start](cold-start.md) | A cache for each kind of server, from a bounded training; a smaller eager set; C2's priority follows its queue | No eager compilation; only C1; a cache for the generator |
+| [build-time-classes](build-time-classes.md) | The build turns lambdas, pattern switches and codecs into ordinary classes | Anonymous classes in the source; R8 |
+| [compilation-policy](compilation-policy.md) | Profiles of the whole training, one threshold for C2, no uncommon traps, and caches for any CPU model | Eager compilation; less inlining; `SCHED_IDLE`; thresholds by package |
 | [cold-clients](cold-clients.md) | A new client paces its handshakes, and relays meanwhile | Session resumption; one relay for all requests |
 | [own-gains](own-gains.md) | Each change for speed, timed alone | |
 | [cost-of-safety](cost-of-safety.md) | What the safety rules of 0.2.0 cost | |

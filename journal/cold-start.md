@@ -1,5 +1,7 @@
 # The start of a server
 
+[compilation-policy](compilation-policy.md) has since replaced the eager compilation and the thresholds of this entry.
+
 ## Problem
 
 After a restart of all servers under load, goodput was 2% for 20 s. [Eager compilation](warm-up.md) caused most of that, but halves the first drain's spike.

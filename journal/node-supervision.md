@@ -23,3 +23,4 @@ side that changes, as in an upgrade.
 The cache's key had the JDK's path and the modification time of its `release` file, and nothing of the CPU. It now has the CPU's model
 and flags, the content of `release`, and the size and time of `libjvm`. Training used to delete all other caches, so two CPU models with one
 home directory would have deleted each other's; it now deletes only those of its own model. The SIGILL itself was not reproduced.
+[Later](compilation-policy.md) the caches lost their machine code, and the key the CPU model.
