@@ -64,7 +64,7 @@ Without traps, the generator had 29 deoptimizations instead of 426 in that load,
 
 | Attempt | Result |
 |---|---|
-| Tier 2 after 64 calls, and notifications every 2,048 | The start of 6 JVMs took 8.4 s of C2, since a method without branches goes there at its first notification. It is 3.0 s with 16,384 |
+| Tier 2 after 64 calls, and notifications every 2,048 | The start of 6 JVMs took 8.4 s of C2, since a method without branches goes there at its first notification. It was 3.0 s with 16,384 and the next row |
 | `CompileThresholdScaling` for 19 packages that only a start uses | C1 matches the patterns for every queued method whenever it selects one. In an HTTP load it took 11.8 s on 3 nodes, against 3.3 s without them |
 | Tier 2 after 1,024 calls | A node's start: 0.4 s less of C1, and 0.3 s more in its main thread |
 | C2 after 4,096 calls, for the HTTP mix | No gain. C2 has a backlog for over 40 s either way |
