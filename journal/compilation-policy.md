@@ -72,10 +72,24 @@ Without traps, the generator had 29 deoptimizations instead of 426 in that load,
 
 ## A restart of all servers
 
-RESTART
+8 nodes and 3 members on 3 CPUs of an idle guest, one run each. `restart-under-load` ran at 300,000 ops/s, two thirds of the earlier peak, beside `restart-near-peak`.
+The later runs also have that hour's change of the threads' priorities, which was not separated.
+
+| | Ready (s) | 90% goodput from (s) | `restart-near-peak`, which needs 0.80 |
+|---|---|---|---|
+| Before, on another guest | 19.3 | 27 | 0.76 |
+| After | 17.1 | **Not within 38** | 0.80, rounded; the exit code was not kept |
+| After, and nodes without `AlwaysPreTouch` in the first two columns | 18.9 | 28 | 0.92 |
+
+**The target of 20 s is missed, and no gain is shown there.** Ten more runs of these two scripts had a host that withheld 4 to 6 CPUs; all missed by far, only C1 included. With 4 nodes on 2 CPUs of a busy guest at 190,000 ops/s, the servers were
+ready after 13.5, 16.0, 14.5 and 14.1 s, against 17.8, 16.1 and 17.9 before, and at 90% from 24, 36, 28 and 23 s, against 35, 27 and 34.
+
+The starts take 48 CPU seconds, and C2 another 25 before the nodes carry the load. That is 24 s of 3 CPUs without any request. The pre-touching stays, since its effect on the tail was not timed again.
+
+On the same guest, a native 1 MiB PUT took 11.5 to 12.7 ms in six runs, against 11.8 to 13.2 earlier. That includes other changes of the write path.
 
 ## What stands in the way
 
 - **C2 needs 8 to 9 s for each node**: about 1,500 methods in a flat profile, and 400 more once data moves. JDK 25 cannot cache that code. Less inlining saves a third of it, and costs an eighth of the peak.
-- **A start costs about 3.5 s.** The largest parts are C1 (0.9 s), C2 (0.6 s), the pre-touching (up to 0.5 s), the JDK's table for P-256 (0.25 s) and picocli (0.25 s), whose class files are too old for the cache.
+- **A node's start under load costs about 4 s.** The largest parts are C1 (0.9 s), C2 (0.6 s), the pre-touching (up to 0.5 s), the JDK's table for P-256 (0.25 s) and picocli (0.25 s), whose class files are too old for the cache.
 - A trial that moved the mapped cache and the metaspace to huge pages from outside lowered the Java time of a 1 MiB PUT from 6.0 to 4.6 ms, in one run. The JVM has no option for the cache's mapping.

@@ -15,4 +15,6 @@ Both were still rising 80 s after the kill. With 8 nodes on those CPUs, the scri
 
 **Later.** Eager compilation was most of the cause, and [now costs about a quarter](../cold-start.md). One run after that, on a quiet machine, had 76%. Its generator fell 5 s behind, and with TLS that machine's warm peak was 450,000 ops/s against the script's 440,000.
 
+With the [next compilation policy](../compilation-policy.md), two runs on a quiet machine had 80% and 92%. The first is at the limit, so the fault stays open.
+
 **Test.** `bin/reproduce restart-near-peak`, which is expected to fail. Its rate suits one machine, so it may pass on another. It uses CPUs 14 to 19 unless `SERVER_CPUS` and `GENERATOR_CPUS` are set.

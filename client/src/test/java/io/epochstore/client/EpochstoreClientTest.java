@@ -116,7 +116,7 @@ class EpochstoreClientTest {
                 .filter(index -> lines.get(index).contains(FirstWrite.MARKER))
                 .findFirst()
                 .orElseThrow();
-        var codecPattern = Pattern.compile("io\\.epochstore\\.core\\.(message|map)\\.\\S*Codec/0x");
+        var codecPattern = Pattern.compile("io\\.epochstore\\.core\\.(message|map)\\.\\S*\\$\\$Codec\\d");
         assertThat(lines.subList(0, markerIndex)).anyMatch(codecPattern.asPredicate());
         assertThat(lines.subList(markerIndex, lines.size())).noneMatch(codecPattern.asPredicate());
     }
