@@ -112,9 +112,9 @@ final class SimulatedFleet {
         } else {
             slowReplicas.forEach(replica -> replica.slowdown = Double.parseDouble(arguments[3]));
         }
-        IntStream.range(0, 6).forEach(index -> fleet.printWindow("fault+" + 10 * index, slowReplicas));
+        IntStream.range(0, 4).forEach(index -> fleet.printWindow("fault+" + 10 * index, slowReplicas));
         slowReplicas.forEach(replica -> replica.slowdown = 1);
-        IntStream.range(0, 3).forEach(index -> fleet.printWindow("end+" + 10 * index, slowReplicas));
+        IntStream.range(0, 2).forEach(index -> fleet.printWindow("end+" + 10 * index, slowReplicas));
     }
 
     Results runFor(Duration duration) {

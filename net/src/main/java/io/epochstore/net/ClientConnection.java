@@ -207,6 +207,11 @@ final class ClientConnection extends FramedConnection {
         return socketProgress.checkCongestion(findChannel(), latencyNanos);
     }
 
+    /** As {@link Transport#checkDelivery}. */
+    boolean checkDelivery() {
+        return closeFailure == null && getUnsentByteCount() == 0 && SocketProgress.checkDelivery(findChannel());
+    }
+
     /** The timeouts of the other requests detect failures. */
     private static boolean isExtensible(Request request) {
         return request instanceof BlobRequest

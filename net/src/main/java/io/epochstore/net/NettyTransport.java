@@ -132,6 +132,12 @@ public final class NettyTransport implements Transport {
     }
 
     @Override
+    public boolean checkDelivery(Endpoint target, Lane lane) {
+        ClientConnection connection = findConnection(target, lane);
+        return connection != null && connection.checkDelivery();
+    }
+
+    @Override
     public ConnectionState getConnectionState(Endpoint target, Lane lane) {
         if (credentials == null) {
             return ConnectionState.OPEN;

@@ -47,6 +47,19 @@ final class SocketProgress {
         sampleNanos = nowNanos;
     }
 
+    /** Returns whether the peer has acknowledged all data. A segment that the local firewall drops counts as unsent. */
+    static boolean checkDelivery(@Nullable Channel channel) {
+        if (!(channel instanceof EpollSocketChannel) || !channel.isActive()) {
+            return false;
+        }
+        try {
+            ByteBuffer info = channel.config().getOption(INFO).order(ByteOrder.nativeOrder());
+            return info.getInt(UNACKED_SEGMENTS_OFFSET) == 0 && info.getInt(UNSENT_BYTES_OFFSET) == 0;
+        } catch (ChannelException _) {
+            return false; // The socket's thread has closed it.
+        }
+    }
+
     /** Returns the time of the last progress, or that of the constructor's call. {@code channel} is null until it has connected. */
     long getProgressNanos(@Nullable Channel channel, long nowNanos) {
         if (nowNanos - sampleNanos >= SAMPLE_INTERVAL_NANOS && channel instanceof EpollSocketChannel) {

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * defers the connection.
  *
  * <p>A node that is silent gets a ping, and if that stays unanswered too, pings through other nodes. The first of those that is
- * answered promptly selects its relay. A stopped or overloaded node answers none, and so gets no more load than the pings. See
- * {@code journal/partial-partitions.md}.
+ * answered promptly selects its relay. A node whose kernel has acknowledged the requests is only slow or paused, and rarely gets
+ * these pings. See {@code journal/partial-partitions.md} and {@code journal/slow-nodes.md}.
  */
 final class PeerPath {
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -37,6 +37,12 @@ final class PeerPath {
 
     private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long DIRECT_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A proxy may acknowledge requests that it cannot deliver. After this silence, and before a read's timeout, the path is tested anyway. */
+    private static final long DELIVERED_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
+
+    private static final long PATH_TEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long PATH_TEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
     /** Half of the time after which the transport closes an idle connection. */
     private static final long KNOWN_OPEN_NANOS = TimeUnit.SECONDS.toNanos(30);
@@ -54,7 +60,7 @@ final class PeerPath {
     private final Endpoint endpoint;
 
     /** The head of a circular list of the pending calls, which saves a hash table operation for each. */
-    private final Call pendingCalls = new Call(null, false, _ -> {});
+    private final Call pendingCalls = new Call(null, Lane.INTERACTIVE, false, _ -> {});
 
     private @Nullable Endpoint relay;
     private boolean isWatched;
@@ -76,6 +82,9 @@ final class PeerPath {
     private long nextSearchNanos;
     private long nextDirectPingNanos;
 
+    /** The start of the last test of a path on which the requests were acknowledged. */
+    private long pathTestNanos;
+
     PeerPath(
             PathMonitor monitor,
             ConnectionPacer pacer,
@@ -93,6 +102,7 @@ final class PeerPath {
         nextDirectPingNanos = nextSearchNanos;
         lastResponseNanos = nextSearchNanos - Long.MAX_VALUE / 2;
         directAnswerNanos = lastResponseNanos;
+        pathTestNanos = lastResponseNanos;
     }
 
     ConnectionState getConnectionState() {
@@ -134,7 +144,7 @@ final class PeerPath {
         if (!pendingCalls.isLinked()) {
             recordProgress();
         }
-        var call = new Call(checkRelayed() ? relay : null, request instanceof BlobRequest.ReadInline, handler);
+        var call = new Call(checkRelayed() ? relay : null, lane, request instanceof BlobRequest.ReadInline, handler);
         call.insertBefore(pendingCalls);
         watchSilence();
         boolean mayDefer =
@@ -193,16 +203,28 @@ final class PeerPath {
         }
         long nowNanos = loop.readNanos();
         if (hasPinged) {
-            if (nowNanos - pingNanos >= PROMPT_PONG_NANOS) {
+            if (nowNanos - pingNanos >= PROMPT_PONG_NANOS && mayBeUnreachable(nowNanos)) {
                 searchRelay();
             }
         } else if (nowNanos - progressNanos >= Math.max(SILENCE_NANOS, monitor.getCongestionDelayNanos())
+                && mayBeUnreachable(nowNanos)
                 && monitor.tryAcquirePing()) {
             hasPinged = true;
             pingNanos = nowNanos;
             Endpoint pingRelay = relay;
             sendPing(pingRelay, response -> observeResponse(pingRelay, response));
         }
+    }
+
+    /** To a client with few operations, each slow request is a silence. The pings of thousands of them would keep the node slow. */
+    private boolean mayBeUnreachable(long nowNanos) {
+        if (relay != null || !transport.checkDelivery(endpoint, pendingCalls.previous.lane)) {
+            return true;
+        }
+        if (nowNanos - progressNanos >= DELIVERED_SILENCE_NANOS && nowNanos - pathTestNanos >= PATH_TEST_INTERVAL_NANOS) {
+            pathTestNanos = nowNanos;
+        }
+        return nowNanos - pathTestNanos < PATH_TEST_NANOS;
     }
 
     private void watchSilence() {
@@ -301,12 +323,14 @@ final class PeerPath {
 
     private final class Call implements Consumer<Response> {
         final @Nullable Endpoint callRelay;
+        final Lane lane;
         final boolean isSmallRead;
         private final Consumer<Response> handler;
         private Call previous = this;
         private Call next = this;
 
-        Call(@Nullable Endpoint callRelay, boolean isSmallRead, Consumer<Response> handler) {
+        Call(@Nullable Endpoint callRelay, Lane lane, boolean isSmallRead, Consumer<Response> handler) {
+            this.lane = lane;
             this.isSmallRead = isSmallRead;
             this.callRelay = callRelay;
             this.handler = handler;

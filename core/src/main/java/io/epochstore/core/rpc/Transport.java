@@ -43,6 +43,14 @@ public interface Transport {
         return false;
     }
 
+    /**
+     * Whether the target's kernel has acknowledged all that was sent on the connection, so that an unanswered request waits for the target's
+     * process and not for the network. False if that is unknown. Takes a system call.
+     */
+    default boolean checkDelivery(Endpoint target, Lane lane) {
+        return false;
+    }
+
     /** Returns {@code OPEN} for any endpoint if a new connection costs little, as it does without TLS. */
     default ConnectionState getConnectionState(Endpoint target, Lane lane) {
         return ConnectionState.OPEN;

@@ -79,6 +79,11 @@ final class LocalTransport implements Transport {
         return remoteTransport.getProgressNanos(target, lane, sendNanos);
     }
 
+    @Override
+    public boolean checkDelivery(Endpoint target, Lane lane) {
+        return remoteTransport.checkDelivery(target, lane);
+    }
+
     private void submitBatch() {
         List<Runnable> reads = List.copyOf(batch);
         batch.clear();

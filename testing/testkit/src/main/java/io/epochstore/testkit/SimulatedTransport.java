@@ -91,6 +91,16 @@ public final class SimulatedTransport implements Transport, DatagramTransport {
         }
     }
 
+    /** A message that a filter or the conditions drop counts as delivered, as it would behind a proxy. */
+    @Override
+    public boolean checkDelivery(Endpoint target, Lane lane) {
+        SimulatedTransport server = network.findTransport(target);
+        return server != null
+                && !server.loop.isKilled()
+                && network.isLinkOpen(endpoint, server.endpoint)
+                && network.isLinkOpen(server.endpoint, endpoint);
+    }
+
     /** Sets the targets for which {@link #isBacklogged} holds. The simulated network has no send queues. */
     public void setBackloggedTargets(Set<Endpoint> targets) {
         backloggedTargets = targets;
