@@ -87,6 +87,11 @@ abstract class ClientOperation {
         return false;
     }
 
+    /** Whether the outcome is decided, and only background work remains. */
+    boolean hasResult() {
+        return false;
+    }
+
     long getDeadlineNanos() {
         return startNanos + context.timeoutNanos;
     }
@@ -287,6 +292,9 @@ abstract class ClientOperation {
         } else {
             scheduleTick(computeTickIntervalNanos());
             tickCount++;
+            if (!hasResult()) {
+                context.router.recordCallerWait(context.loop.readNanos() - startNanos);
+            }
             if (isStalled() || context.router.isMapBehind()) {
                 awaitNewMap();
             }

@@ -171,6 +171,11 @@ final class WriteOperation extends ClientOperation {
     }
 
     @Override
+    boolean hasResult() {
+        return isSaved;
+    }
+
+    @Override
     boolean isAdmitted() {
         return admission.isAdmitted();
     }

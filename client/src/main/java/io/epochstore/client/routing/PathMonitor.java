@@ -18,6 +18,12 @@ final class PathMonitor {
     /** Leaves an operation the time to find a relay within its timeout. */
     private static final long MAX_CONGESTION_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** Below a read's timeout, after which its path has no pending request to watch. */
+    private static final long LONG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+    /** Above the longest interval between the ticks of an operation. */
+    private static final long LONG_WAIT_EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     private final EventLoop loop;
     private final MapHistory history;
     private final RequestBudget pingBudget;
@@ -25,12 +31,28 @@ final class PathMonitor {
     private List<PeerPath> watchedPaths = new ArrayList<>();
     private @Nullable Endpoint lastResponder;
     private boolean isCheckScheduled;
+    private long longWaitEndNanos;
 
     PathMonitor(EventLoop loop, MapHistory history, RequestBudget pingBudget, LongSupplier congestionDelayNanos) {
         this.congestionDelayNanos = congestionDelayNanos;
         this.loop = loop;
         this.history = history;
         this.pingBudget = pingBudget;
+        longWaitEndNanos = loop.readNanos();
+    }
+
+    void recordCallerWait(long waitNanos) {
+        if (waitNanos >= LONG_WAIT_NANOS) {
+            longWaitEndNanos = loop.readNanos() + LONG_WAIT_EXPIRY_NANOS;
+        }
+    }
+
+    /**
+     * Whether a path is tested although its requests are acknowledged, since a proxy may acknowledge what it cannot deliver. That is only
+     * worth the pings while a caller waits.
+     */
+    boolean isDeliveryDoubtful(long silenceNanos) {
+        return silenceNanos >= LONG_WAIT_NANOS && loop.readNanos() - longWaitEndNanos < 0;
     }
 
     /** Returns whether a path may send a ping or search for a relay. In an overload, every path looks silent. */

@@ -48,8 +48,11 @@ public final class Peer {
      */
     private static final int MAX_OPERATIONS_PER_PROBE = 8;
 
-    /** After this time a probe is due however few operations the client has started. */
-    private static final long MAX_PROBE_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    /** After this time a probe is due however few operations the client has started. It keeps the connection open. */
+    private static final long MAX_PROBE_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    /** A read that takes this many hedge delays counts as a failed probe. */
+    private static final int LATE_READ_HEDGE_DELAYS = 2;
 
     private static final long RECENT_ANSWER_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final int MEAN_SAMPLE_COUNT = 8;
@@ -238,6 +241,9 @@ public final class Peer {
         } else if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.STARTING) {
             markImpaired();
         }
+        if (isImpaired && latencyNanos > LATE_READ_HEDGE_DELAYS * router.getHedgePolicy().getDelayNanos()) {
+            deferProbe();
+        }
     }
 
     private void observeResponse(Response response, long nowNanos) {
@@ -273,7 +279,8 @@ public final class Peer {
     private void probeIfDue() {
         long startNanos = loop.readNanos();
         long deferralNanos = router.getStartedOperationCount() < nextProbeOperationCount ? MAX_PROBE_DEFERRAL_NANOS : 0;
-        if (isProbePending || startNanos - nextProbeNanos < deferralNanos) {
+        // A probe would only queue behind a pending read.
+        if (isProbePending || pendingReadCount > 0 || startNanos - nextProbeNanos < deferralNanos) {
             return;
         }
         isProbePending = true;
@@ -287,11 +294,14 @@ public final class Peer {
             } else {
                 nextProbeNanos = nowNanos + probeIntervalNanos;
                 probeIntervalNanos = Math.min(2 * probeIntervalNanos, MAX_PROBE_INTERVAL_NANOS);
-                nextProbeOperationCount =
-                        router.getStartedOperationCount() + (long) operationsPerProbe * router.getNodeCount();
-                operationsPerProbe = Math.min(2 * operationsPerProbe, MAX_OPERATIONS_PER_PROBE);
+                deferProbe();
             }
         });
+    }
+
+    private void deferProbe() {
+        nextProbeOperationCount = router.getStartedOperationCount() + (long) operationsPerProbe * router.getNodeCount();
+        operationsPerProbe = Math.min(2 * operationsPerProbe, MAX_OPERATIONS_PER_PROBE);
     }
 
     private static boolean isConnectionFailure(ErrorCode code) {

@@ -38,12 +38,6 @@ final class PeerPath {
     private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long DIRECT_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    /** A proxy may acknowledge requests that it cannot deliver. After this silence, and before a read's timeout, the path is tested anyway. */
-    private static final long DELIVERED_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(700);
-
-    private static final long PATH_TEST_NANOS = TimeUnit.SECONDS.toNanos(2);
-    private static final long PATH_TEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
-
     /** Half of the time after which the transport closes an idle connection. */
     private static final long KNOWN_OPEN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -82,9 +76,6 @@ final class PeerPath {
     private long nextSearchNanos;
     private long nextDirectPingNanos;
 
-    /** The start of the last test of a path on which the requests were acknowledged. */
-    private long pathTestNanos;
-
     PeerPath(
             PathMonitor monitor,
             ConnectionPacer pacer,
@@ -102,7 +93,6 @@ final class PeerPath {
         nextDirectPingNanos = nextSearchNanos;
         lastResponseNanos = nextSearchNanos - Long.MAX_VALUE / 2;
         directAnswerNanos = lastResponseNanos;
-        pathTestNanos = lastResponseNanos;
     }
 
     ConnectionState getConnectionState() {
@@ -218,13 +208,9 @@ final class PeerPath {
 
     /** To a client with few operations, each slow request is a silence. The pings of thousands of them would keep the node slow. */
     private boolean mayBeUnreachable(long nowNanos) {
-        if (relay != null || !transport.checkDelivery(endpoint, pendingCalls.previous.lane)) {
-            return true;
-        }
-        if (nowNanos - progressNanos >= DELIVERED_SILENCE_NANOS && nowNanos - pathTestNanos >= PATH_TEST_INTERVAL_NANOS) {
-            pathTestNanos = nowNanos;
-        }
-        return nowNanos - pathTestNanos < PATH_TEST_NANOS;
+        return relay != null
+                || monitor.isDeliveryDoubtful(nowNanos - progressNanos)
+                || !transport.checkDelivery(endpoint, pendingCalls.previous.lane);
     }
 
     private void watchSilence() {

@@ -190,6 +190,11 @@ public final class Router {
         startedOperationCount++;
     }
 
+    /** Records that an operation has had no result for {@code waitNanos}. */
+    public void recordCallerWait(long waitNanos) {
+        pathMonitor.recordCallerWait(waitNanos);
+    }
+
     /** Returns the budget for the retries of operations that have already run for a long time. */
     public RequestBudget getRetryBudget() {
         return retryBudget;
