@@ -65,6 +65,7 @@ final class OperationContext {
     long cachedReadCount;
     long hedgedReadCount;
     long sharedReadCount;
+    long skippedCopyCount;
     long readFailoverCount;
     long writeRetryCount;
     int pendingChunkReadCount;
@@ -122,6 +123,8 @@ final class OperationContext {
                 readFailoverCount,
                 "shared_reads",
                 sharedReadCount,
+                "skipped_third_copies",
+                skippedCopyCount,
                 "write_retries",
                 writeRetryCount));
     }

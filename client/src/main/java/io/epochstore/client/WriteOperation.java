@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * the same partition epoch. A new one repeats it, without the content where a member already has that.
  *
  * <p>The operation outlives its callback while the third copy is on its way. That copy is sent again only after a stale
- * epoch, and is left to sync if the node fails or has fallen far behind.
+ * epoch, and is left to sync if the node fails or has fallen far behind. An overloaded node gets most small third copies only if
+ * the write is late without them.
  */
 final class WriteOperation extends ClientOperation {
     /** For {@code fixedEpoch}: the write follows the newest map. */
@@ -69,6 +70,9 @@ final class WriteOperation extends ClientOperation {
     private boolean isReported;
     private boolean hasFailedReplica;
     private boolean isContentVerified;
+
+    /** The overloaded member that gets no copy while the others can be expected to save the blob. */
+    private @Nullable Peer sparedPeer;
 
     /** Set while the content is being hashed. */
     private @Nullable Runnable hashCanceller;
@@ -306,6 +310,9 @@ final class WriteOperation extends ClientOperation {
         }
         if (!isSaved && countAcknowledgments(epoch, false) >= ReplicaSet.WRITE_QUORUM) {
             isSaved = true;
+            if (source.getSize() <= Limits.MAX_INLINE_BYTES) {
+                context.router.getWriteLatency().recordSavedWrite(context.loop.readNanos() - startNanos);
+            }
             savedEpoch = epoch;
             reportedEpoch = storedEpoch;
         }
@@ -411,7 +418,7 @@ final class WriteOperation extends ClientOperation {
     private void advanceMember(Route route, Peer peer, long epoch) {
         ReplicaWrite replica = findReplica(peer);
         if (replica == null) {
-            if (peer.isBacklogFull() && (isSaved || canSkipMember(route, peer))) {
+            if ((peer.isBacklogFull() && (isSaved || canSkipMember(route, peer))) || trySpareMember(route, peer)) {
                 return;
             }
             replica = new ReplicaWrite(this, peer);
@@ -440,6 +447,34 @@ final class WriteOperation extends ClientOperation {
             }
         }
         return !hasFailedReplica && !isStalled() && !isWaiting();
+    }
+
+    /** Returns whether {@code peer} is overloaded and the write does without it, for now. */
+    private boolean trySpareMember(Route route, Peer peer) {
+        if (isSaved) {
+            // With one copy present, the third member tells whether the blob was saved before.
+            return peer.equals(sparedPeer) && countAcknowledgments(savedEpoch, true) != 1;
+        }
+        if (!peer.getThirdCopyFilter().isOverloaded()
+                || source.getSize() > Limits.MAX_INLINE_BYTES
+                || hasFailedReplica
+                || context.loop.readNanos() - startNanos >= context.router.getWriteLatency().getLateNanos()) {
+            return false;
+        }
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            Peer other = route.getPeer(index);
+            if (!other.equals(peer)
+                    && (!route.isLive(index)
+                            || other.isBacklogFull()
+                            || other.getThirdCopyFilter().isOverloaded())) {
+                return false;
+            }
+        }
+        if (sparedPeer == null && peer.getThirdCopyFilter().trySkipCopy()) {
+            sparedPeer = peer;
+            context.skippedCopyCount++;
+        }
+        return peer.equals(sparedPeer);
     }
 
     /** Ends a saved write, or one that may not be retried, once no writable member has an attempt in progress. */

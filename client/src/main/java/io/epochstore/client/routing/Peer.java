@@ -66,6 +66,7 @@ public final class Peer {
     private final int nodeId;
     private final Endpoint endpoint;
     private final ReadDelayDetector readDelay = new ReadDelayDetector();
+    private final ThirdCopyFilter thirdCopies;
     private final TransferSlots uploadSlots;
     private final Map<TrafficClass, RequestWindow> windows = new EnumMap<>(TrafficClass.class);
 
@@ -91,6 +92,7 @@ public final class Peer {
         path = new PeerPath(router.getPathMonitor(), router.getConnectionPacer(), loop, transport, nodeId, endpoint);
         this.nodeId = nodeId;
         this.endpoint = endpoint;
+        thirdCopies = new ThirdCopyFilter(loop, router.getWriteLatency());
         slowUploadsEndNanos = loop.readNanos();
         uploadSlots = new TransferSlots(loop, UPLOAD_SLOT_COUNT);
         for (TrafficClass trafficClass : TrafficClass.values()) {
@@ -112,6 +114,10 @@ public final class Peer {
 
     public RequestWindow getWindow(TrafficClass trafficClass) {
         return Objects.requireNonNull(windows.get(trafficClass));
+    }
+
+    public ThirdCopyFilter getThirdCopyFilter() {
+        return thirdCopies;
     }
 
     /** Returns the slots of the uploads to this node, each of which stands for one chunk of an upload's window. */
@@ -160,6 +166,11 @@ public final class Peer {
                 observeSmallRead(response, nowNanos - startNanos);
             }
             ErrorCode code = response instanceof Failure failure ? failure.code() : null;
+            if (trafficClass == TrafficClass.SMALL_WRITE && code == ErrorCode.OVERLOADED) {
+                thirdCopies.recordRefusedWrite();
+            } else if (trafficClass == TrafficClass.SMALL_WRITE && (code == null || code == ErrorCode.TIMEOUT)) {
+                thirdCopies.recordWrite(nowNanos - startNanos);
+            }
             // A node that refuses small writes does so in order to keep serving reads.
             if (trafficClass != TrafficClass.SMALL_WRITE || code != ErrorCode.OVERLOADED) {
                 observeResponse(response, nowNanos);
@@ -236,6 +247,7 @@ public final class Peer {
     /** A healthy node answers a small read within the hedge delay. */
     private void observeSmallRead(Response response, long latencyNanos) {
         pendingReadCount--;
+        observeQuery(response, latencyNanos);
         if (!(response instanceof Failure failure)) {
             recordLatency(latencyNanos);
         } else if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.STARTING) {
@@ -243,6 +255,12 @@ public final class Peer {
         }
         if (isImpaired && latencyNanos > LATE_READ_HEDGE_DELAYS * router.getHedgePolicy().getDelayNanos()) {
             deferProbe();
+        }
+    }
+
+    private void observeQuery(Response response, long latencyNanos) {
+        if (!(response instanceof Failure failure) || failure.code() == ErrorCode.TIMEOUT) {
+            thirdCopies.recordQuery(latencyNanos, latencyNanos <= router.getHedgePolicy().getDelayNanos());
         }
     }
 
@@ -287,6 +305,7 @@ public final class Peer {
         sendRequest(Lane.INTERACTIVE, new Ping(), PROBE_TIMEOUT_NANOS, response -> {
             long nowNanos = loop.readNanos();
             isProbePending = false;
+            observeQuery(response, nowNanos - startNanos);
             if (response instanceof Pong
                     && nowNanos - startNanos <= router.getHedgePolicy().getDelayNanos()) {
                 isImpaired = false;

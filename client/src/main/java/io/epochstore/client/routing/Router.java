@@ -37,6 +37,7 @@ public final class Router {
     private final IntPredicate isSuspected;
     private final List<Peer> seeds;
     private final HedgePolicy hedgePolicy;
+    private final WriteLatency writeLatency = new WriteLatency();
     private final DuplicateReadPolicy duplicateReads;
     private final LinkWindow linkWindow;
     private final RequestBudget retryBudget;
@@ -156,6 +157,10 @@ public final class Router {
 
     public HedgePolicy getHedgePolicy() {
         return hedgePolicy;
+    }
+
+    public WriteLatency getWriteLatency() {
+        return writeLatency;
     }
 
     public DuplicateReadPolicy getDuplicateReadPolicy() {
