@@ -295,7 +295,7 @@ abstract class ClientOperation {
             if (!hasResult()) {
                 context.router.recordCallerWait(context.loop.readNanos() - startNanos);
             }
-            if (isStalled() || context.router.isMapBehind()) {
+            if ((isStalled() && !hasResult()) || context.router.isMapBehind()) {
                 awaitNewMap();
             }
             if (tryAcquireRetry()) {

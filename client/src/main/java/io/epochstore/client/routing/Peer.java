@@ -260,8 +260,13 @@ public final class Peer {
 
     private void observeQuery(Response response, long latencyNanos) {
         if (!(response instanceof Failure failure) || failure.code() == ErrorCode.TIMEOUT) {
-            thirdCopies.recordQuery(latencyNanos, latencyNanos <= router.getHedgePolicy().getDelayNanos());
+            thirdCopies.recordQuery(latencyNanos, isPromptQuery(latencyNanos));
         }
+    }
+
+    /** The limit is lower for a node that was overloaded, since the returning load of all clients keeps its queue at that limit. */
+    private boolean isPromptQuery(long latencyNanos) {
+        return latencyNanos <= router.getHedgePolicy().getDelayNanos() / (thirdCopies.isOverloaded() ? 2 : 1);
     }
 
     private void observeResponse(Response response, long nowNanos) {
@@ -305,9 +310,10 @@ public final class Peer {
         sendRequest(Lane.INTERACTIVE, new Ping(), PROBE_TIMEOUT_NANOS, response -> {
             long nowNanos = loop.readNanos();
             isProbePending = false;
+            boolean isPrompt = isPromptQuery(nowNanos - startNanos);
             observeQuery(response, nowNanos - startNanos);
             if (response instanceof Pong
-                    && nowNanos - startNanos <= router.getHedgePolicy().getDelayNanos()) {
+                    && isPrompt) {
                 isImpaired = false;
                 meanLatencyNanos = 0;
             } else {

@@ -38,6 +38,11 @@ final class PeerPath {
     private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long DIRECT_PING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A path whose requests are acknowledged is tested for this long, at most once in the interval. */
+    private static final long PATH_TEST_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private static final long PATH_TEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
+
     /** Half of the time after which the transport closes an idle connection. */
     private static final long KNOWN_OPEN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -75,6 +80,7 @@ final class PeerPath {
     private long searchIntervalNanos = PROMPT_PONG_NANOS;
     private long nextSearchNanos;
     private long nextDirectPingNanos;
+    private long pathTestNanos;
 
     PeerPath(
             PathMonitor monitor,
@@ -93,6 +99,7 @@ final class PeerPath {
         nextDirectPingNanos = nextSearchNanos;
         lastResponseNanos = nextSearchNanos - Long.MAX_VALUE / 2;
         directAnswerNanos = lastResponseNanos;
+        pathTestNanos = lastResponseNanos;
     }
 
     ConnectionState getConnectionState() {
@@ -208,8 +215,11 @@ final class PeerPath {
 
     /** To a client with few operations, each slow request is a silence. The pings of thousands of them would keep the node slow. */
     private boolean mayBeUnreachable(long nowNanos) {
+        if (nowNanos - pathTestNanos >= PATH_TEST_INTERVAL_NANOS && monitor.isDeliveryDoubtful(nowNanos - progressNanos)) {
+            pathTestNanos = nowNanos;
+        }
         return relay != null
-                || monitor.isDeliveryDoubtful(nowNanos - progressNanos)
+                || nowNanos - pathTestNanos < PATH_TEST_NANOS
                 || !transport.checkDelivery(endpoint, pendingCalls.previous.lane);
     }
 

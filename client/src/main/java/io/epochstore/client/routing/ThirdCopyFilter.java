@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ThirdCopyFilter {
     /** After this many, one copy is sent to measure the node again. A count suits any number of clients, which a time would not. */
-    private static final int MAX_SKIP_COUNT = Integer.getInteger("skip", 7);
+    private static final int MAX_SKIP_COUNT = 7;
 
     /** A client with few writes would otherwise skip a recovered node for minutes. */
     private static final long EVIDENCE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
