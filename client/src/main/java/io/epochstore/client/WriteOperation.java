@@ -458,7 +458,8 @@ final class WriteOperation extends ClientOperation {
         if (!peer.getThirdCopyFilter().isOverloaded()
                 || source.getSize() > Limits.MAX_INLINE_BYTES
                 || hasFailedReplica
-                || context.loop.readNanos() - startNanos >= context.router.getWriteLatency().getLateNanos()) {
+                || context.loop.readNanos() - startNanos
+                        >= context.router.getWriteLatency().getLateNanos()) {
             return false;
         }
         for (int index = 0; index < ReplicaSet.SIZE; index++) {

@@ -85,7 +85,13 @@ final class SimulatedFleet {
                 .forEach(index -> preload.put(preloadedDigests.get(index), QueueingReplica.createContent(index)));
         for (Endpoint endpoint : endpoints) {
             replicas.add(new QueueingReplica(
-                    network, endpoint, scheduler.createLoop(), map, preload, replicas, FULL_CLIENT_COUNT / clientCount));
+                    network,
+                    endpoint,
+                    scheduler.createLoop(),
+                    map,
+                    preload,
+                    replicas,
+                    FULL_CLIENT_COUNT / clientCount));
         }
         for (int index = 0; index < clientCount; index++) {
             SimulatedLoop loop = scheduler.createLoop();
@@ -127,7 +133,8 @@ final class SimulatedFleet {
     private void printWindow(String label, List<QueueingReplica> slowReplicas) {
         Results window = runFor(Duration.ofSeconds(10));
         Map<String, Integer> counts = new TreeMap<>();
-        slowReplicas.forEach(replica -> replica.requestCounts.forEach((type, count) -> counts.merge(type, count, Integer::sum)));
+        slowReplicas.forEach(
+                replica -> replica.requestCounts.forEach((type, count) -> counts.merge(type, count, Integer::sum)));
         counts.replaceAll((_, count) -> count * (FULL_CLIENT_COUNT / clients.size()) / (10 * slowReplicas.size()));
         System.out.printf(
                 "%-9s failed=%-4d p99 ms: get=%-4d put=%-4d check=%-4d unsynced=%-5d a second at a slow node: %s%n",
@@ -136,7 +143,10 @@ final class SimulatedFleet {
                 Results.computeP99Millis(window.getNanos),
                 Results.computeP99Millis(window.putNanos),
                 Results.computeP99Millis(window.checkNanos),
-                slowReplicas.stream().mapToInt(QueueingReplica::getSyncBacklogCount).max().orElse(0),
+                slowReplicas.stream()
+                        .mapToInt(QueueingReplica::getSyncBacklogCount)
+                        .max()
+                        .orElse(0),
                 counts);
     }
 
@@ -147,11 +157,15 @@ final class SimulatedFleet {
         while (assignments.size() < 1 << partitionBits) {
             // Each permutation gives every node one partition, so that the nodes' loads are even.
             if (nodeIds.size() < ReplicaSet.SIZE) {
-                nodeIds = new ArrayList<>(IntStream.rangeClosed(1, endpoints.size()).boxed().toList());
+                nodeIds = new ArrayList<>(
+                        IntStream.rangeClosed(1, endpoints.size()).boxed().toList());
                 Collections.shuffle(nodeIds, random);
             }
             var set = new ReplicaSet(nodeIds.removeLast(), nodeIds.removeLast(), nodeIds.removeLast(), 1, 0, 0);
-            List<SyncedEpoch> synced = set.listNodeIds().stream().sorted().map(id -> new SyncedEpoch(id, 1)).toList();
+            List<SyncedEpoch> synced = set.listNodeIds().stream()
+                    .sorted()
+                    .map(id -> new SyncedEpoch(id, 1))
+                    .toList();
             assignments.add(new Assignment(set, List.of(), synced, List.of(), 1));
         }
         ClusterMap template = ScriptedReplica.createMap(1, endpoints, assignments.getFirst());
@@ -170,7 +184,8 @@ final class SimulatedFleet {
         long startNanos = scheduler.readNanos();
         double choice = random.nextDouble(totalShare);
         if (choice < mix.getShare) {
-            client.getInline(drawDigest(), result -> recordResult(results.getNanos, startNanos, result instanceof Failed));
+            client.getInline(
+                    drawDigest(), result -> recordResult(results.getNanos, startNanos, result instanceof Failed));
         } else if (choice < mix.getShare + mix.putShare) {
             client.put(
                     QueueingReplica.createContent(nextBlobIndex++),
@@ -182,7 +197,8 @@ final class SimulatedFleet {
                     result -> recordResult(
                             results.checkNanos,
                             startNanos,
-                            !(result instanceof ExistenceResult.Checked checked) || !checked.undecided().isEmpty()));
+                            !(result instanceof ExistenceResult.Checked checked)
+                                    || !checked.undecided().isEmpty()));
         }
     }
 

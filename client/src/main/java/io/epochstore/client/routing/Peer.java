@@ -253,7 +253,9 @@ public final class Peer {
         } else if (failure.code() == ErrorCode.UNAVAILABLE || failure.code() == ErrorCode.STARTING) {
             markImpaired();
         }
-        if (isImpaired && latencyNanos > LATE_READ_HEDGE_DELAYS * router.getHedgePolicy().getDelayNanos()) {
+        if (isImpaired
+                && latencyNanos
+                        > LATE_READ_HEDGE_DELAYS * router.getHedgePolicy().getDelayNanos()) {
             deferProbe();
         }
     }
@@ -312,8 +314,7 @@ public final class Peer {
             isProbePending = false;
             boolean isPrompt = isPromptQuery(nowNanos - startNanos);
             observeQuery(response, nowNanos - startNanos);
-            if (response instanceof Pong
-                    && isPrompt) {
+            if (response instanceof Pong && isPrompt) {
                 isImpaired = false;
                 meanLatencyNanos = 0;
             } else {

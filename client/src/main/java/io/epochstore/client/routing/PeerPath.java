@@ -215,7 +215,8 @@ final class PeerPath {
 
     /** To a client with few operations, each slow request is a silence. The pings of thousands of them would keep the node slow. */
     private boolean mayBeUnreachable(long nowNanos) {
-        if (nowNanos - pathTestNanos >= PATH_TEST_INTERVAL_NANOS && monitor.isDeliveryDoubtful(nowNanos - progressNanos)) {
+        if (nowNanos - pathTestNanos >= PATH_TEST_INTERVAL_NANOS
+                && monitor.isDeliveryDoubtful(nowNanos - progressNanos)) {
             pathTestNanos = nowNanos;
         }
         return relay != null

@@ -247,7 +247,10 @@ public final class Router {
         ClusterMap map = history.findMap();
         if (map != null && !map.nodes().isEmpty()) {
             NodeInfo node = map.nodes().get(loop.getRandom().nextInt(map.nodes().size()));
-            if (seeds.isEmpty() || (node.isLive() && !getPeer(node).getThirdCopyFilter().isOverloaded() && !getPeer(node).isAvoided())) {
+            if (seeds.isEmpty()
+                    || (node.isLive()
+                            && !getPeer(node).getThirdCopyFilter().isOverloaded()
+                            && !getPeer(node).isAvoided())) {
                 return getPeer(node);
             }
         }
