@@ -126,9 +126,10 @@ final class QueueingReplica implements RequestHandler {
             }
             case BlobRequest.GetFreshEpoch _ -> requeueAfterWait(() -> responder.accept(new Response.FreshEpoch(1)));
             case BlobRequest.Relay relay -> relayRequest(relay, responder);
-            case BlobRequest.ReadInline(_, Digest digest) -> {
-                byte[] content = preload.get(digest);
-                responder.accept(content == null ? new Response.Absent(1) : new Response.Content(1, content.length, content));
+            case BlobRequest.ReadInline read -> {
+                byte[] content = preload.get(read.digest());
+                responder.accept(
+                        content == null ? new Response.Absent(1) : new Response.Content(1, content.length, content));
             }
             case BlobRequest.CheckDigests check ->
                 responder.accept(new Response.Holdings(
@@ -150,7 +151,8 @@ final class QueueingReplica implements RequestHandler {
             transport.sendRequest(relay.endpoint(), Lane.INTERACTIVE, request, timeoutNanos, responder);
             return;
         }
-        List<Consumer<Response>> responders = pingRespondersByTarget.computeIfAbsent(relay.endpoint(), _ -> new ArrayList<>());
+        List<Consumer<Response>> responders =
+                pingRespondersByTarget.computeIfAbsent(relay.endpoint(), _ -> new ArrayList<>());
         responders.add(responder);
         if (responders.size() == 1) {
             transport.sendRequest(relay.endpoint(), Lane.INTERACTIVE, request, timeoutNanos, response -> {
