@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.admission.Deadline;
+import io.epochstore.core.admission.LoadShedder;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -59,6 +60,9 @@ final class QueueingReplica implements RequestHandler {
     private final Deque<Runnable> tasks = new ArrayDeque<>();
     private final Deque<Digest> syncBacklog = new ArrayDeque<>();
     private final Map<Endpoint, List<Consumer<Response>>> pingRespondersByTarget = new HashMap<>();
+    private final Set<Digest> refusedDigests = new HashSet<>();
+    private final LoadShedder shedder =
+            new LoadShedder(TimeUnit.MILLISECONDS.toNanos(200), TimeUnit.MILLISECONDS.toNanos(500));
     private boolean isBusy;
     private boolean isSyncing;
 
@@ -100,8 +104,13 @@ final class QueueingReplica implements RequestHandler {
     @Override
     public void handleRequest(Request request, long deadlineNanos, Consumer<Response> responder) {
         requestCounts.merge(request.getClass().getSimpleName(), 1, Integer::sum);
+        long arrivalNanos = loop.readNanos();
         enqueueTask(() -> {
-            if (Deadline.isExpired(deadlineNanos, loop.readNanos())) {
+            boolean isShedding = shedder.shouldShed(loop.readNanos() - arrivalNanos, loop.readNanos());
+            // Models the server's admission, which sheds only the first attempt of a quiet client's copy.
+            if (isShedding && request instanceof BlobRequest.Put put && refusedDigests.add(put.digest())) {
+                finishTask(MESSAGE_MICROS, () -> responder.accept(new Response.Failure(ErrorCode.OVERLOADED, "shed")));
+            } else if (Deadline.isExpired(deadlineNanos, loop.readNanos())) {
                 finishTask(MESSAGE_MICROS, () -> responder.accept(new Response.Failure(ErrorCode.EXPIRED, "expired")));
             } else {
                 finishTask(MESSAGE_MICROS + getHandlerMicros(request), () -> serveRequest(request, responder));

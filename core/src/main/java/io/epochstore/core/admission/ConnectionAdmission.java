@@ -12,6 +12,7 @@ import io.epochstore.core.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /**
@@ -28,8 +29,11 @@ public final class ConnectionAdmission {
     /** What a connection's control requests may hold even when the budget is exhausted. */
     private static final int GUARANTEED_CONTROL_BYTES = 64 << 10;
 
-    /** A connection whose late requests are this far apart is not the cause of the overload, and loses none. */
+    /** A connection whose late requests are this far apart is not the cause of the overload, and loses only first attempts of copies. */
     private static final long QUIET_INTERVAL_NANOS = ServerAdmission.TARGET_DELAY_NANOS / 2;
+
+    /** A copy that is sent within this time of a refused one counts as its retry. */
+    private static final long COPY_RETRY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
     /** The transport's end of the connection. */
     public interface Connection {
@@ -58,6 +62,7 @@ public final class ConnectionAdmission {
     private final RequestTiming clientTiming = new RequestTiming();
     private final Set<MemoryWait> waits = new LinkedHashSet<>();
     private long lastExemptSendNanos;
+    private long copyRetryEndNanos;
     private int requestCount;
     private boolean isClosed;
 
@@ -78,6 +83,7 @@ public final class ConnectionAdmission {
         loop = server.loop;
         memory = new ConnectionMemory(server.budget);
         lastExemptSendNanos = loop.readNanos() - QUIET_INTERVAL_NANOS;
+        copyRetryEndNanos = loop.readNanos() - Long.MAX_VALUE / 2;
     }
 
     /** Whether the budget covers a body of this size while it is received. */
@@ -189,6 +195,12 @@ public final class ConnectionAdmission {
                 || requestClass == RequestClass.TRANSFER
                 || (isAgeKnown && nowNanos - sendNanos <= ServerAdmission.TARGET_DELAY_NANOS)) {
             return true;
+        }
+        // Thousands of quiet clients can overload a node too. They repeat only the copies that a write needs. See
+        // journal/slow-nodes.md.
+        if (requestClass == RequestClass.COPY && sendNanos - copyRetryEndNanos >= 0) {
+            copyRetryEndNanos = nowNanos + COPY_RETRY_NANOS;
+            return false;
         }
         boolean isQuiet = sendNanos - lastExemptSendNanos >= QUIET_INTERVAL_NANOS;
         if (isQuiet) {

@@ -47,7 +47,7 @@ final class ConnectionMemory {
         return switch (requestClass) {
             case CONTROL -> controlAccount;
             case QUERY -> queryAccount;
-            case WRITE -> byteCount > MAX_SMALL_BYTES ? transferAccount : writeAccount;
+            case WRITE, COPY -> byteCount > MAX_SMALL_BYTES ? transferAccount : writeAccount;
             case TRANSFER -> byteCount > MAX_SMALL_BYTES ? transferAccount : queryAccount;
         };
     }

@@ -16,6 +16,8 @@ public enum RequestClass {
     QUERY,
     /** Has a share of its own, so that writes that wait for the disk leave memory for the same client's reads. */
     WRITE,
+    /** A write of one of a blob's copies. The others may save the blob without it, so it is shed first. */
+    COPY,
     /** A step of a large transfer. It waits for memory instead of being refused. */
     TRANSFER;
 
@@ -35,8 +37,8 @@ public enum RequestClass {
                 Request.MemberCall.class,
                 BlobRequest.GetFreshEpoch.class);
         CONTROL.assignTypes(LedgerRequest.class.getPermittedSubclasses());
+        COPY.assignTypes(BlobRequest.Put.class);
         WRITE.assignTypes(
-                BlobRequest.Put.class,
                 BlobRequest.Commit.class,
                 BlobRequest.Forward.class,
                 BlobRequest.Relay.class,

@@ -111,6 +111,23 @@ class AdmissionTest {
     }
 
     @Test
+    void shedsTheFirstCopyOfAQuietClientAndServesItsRetry() {
+        Transport quietClient = connectClient();
+        List<Response> responses = new ArrayList<>();
+        for (int iteration = 0; iteration < 5; iteration++) {
+            serverLoop.pause();
+            List<Response> attempt = sendRequests(quietClient, new Put(1, DIGEST, new byte[1]), 1, TIMEOUT);
+            scheduler.runFor(Duration.ofMillis(400));
+            serverLoop.resume();
+            answerRequests();
+            responses.addAll(attempt);
+        }
+
+        assertThat(listErrorCodes(responses)).containsExactly(ErrorCode.OVERLOADED);
+        assertThat(responses).startsWith(Response.DONE).endsWith(Response.DONE);
+    }
+
+    @Test
     void startsControlRequestsWhenTheBudgetIsExhausted() {
         Transport client = connectClient();
         List<Response> responses = sendRequests(client, SMALL_READ, 1000, TIMEOUT);
