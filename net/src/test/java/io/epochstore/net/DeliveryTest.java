@@ -54,7 +54,7 @@ class DeliveryTest {
 
     private boolean checkDelivery(Endpoint target) {
         return CompletableFuture.supplyAsync(
-                        () -> fixture.transport.checkDelivery(target, Lane.INTERACTIVE), fixture.clientLoop::execute)
+                        () -> fixture.transport.checkDelivery(target, Lane.INTERACTIVE), fixture.clientLoop)
                 .join();
     }
 }
