@@ -47,6 +47,24 @@ A maintenance keeps its rule: beside a substitute without a backfill, both peers
 
 The leader also proposed completions only from a plan without any move in the cluster, which the waves of a concurrent add make rare. A drain, retire or maintenance is complete by P8 alone, so it no longer waits for that (`CompletionTest`).
 
+## A dead node whose peer has restarted
+
+In a run of `fleet.json` on 240 machines, one node died, and one that shared 3 partitions with it restarted. Those partitions have no cover: only the two may have acknowledged a write, and the second disk may be old. So the dead node's retire
+needs a declared loss, which the runbook advises once nothing else blocks it. It was refused for 245 s, and with it the repair, a drain's end and a rack's maintenance, since nearly every refusal under load also named `TOO_FEW_COPIES`:
+
+- The missing cover made the best case unsafe, so the leader refused after 1 s. It neither waited for slow pings nor asked lagging nodes to sync, and then named them.
+- The restarted member was named in the uncovered partitions, where no sync can confirm that it is up to date.
+
+| Option | Verdict |
+|---|---|
+| Ignore lag in the retire of a dead node, which it cannot worsen | Rejected. The fourth promise refuses a retire that leaves a blob below two copies |
+| Report only `NO_COVER` whenever it applies | Rejected. It would hide a partition with one survivor from an operator who is about to declare a loss |
+| **Finish the probes if only the cover would remain, and name an uncovered partition with two responding holders once** | Chosen. No decision changes, only the blockers and the time of a refusal |
+| Count one live copy for such a partition in status | Rejected again ([true-status](true-status.md)): after an old disk, a saved blob is on no running node |
+
+`DeadAndRestartedPeersTest` has that schedule on 24 simulated nodes, of which three pause for 1.8 s in every 4. Before, 3 of 10 refusals named only the cover, and no two in a row; now all 10 do, after 1.2 to 1.8 s instead of 1.0.
+The retire was then accepted at once after the declaration, and a maintenance 30 s later. A node that lags for longer than the probe's 4 s is still named, and no real fleet has run this yet.
+
 ## Waves
 
 A wave ends only when its reports have been committed, and `ReportBatcher` paused for up to 3 s while retries were slow. [Partition epochs](partition-epochs.md) remove those retries, and so that pause.

@@ -60,7 +60,7 @@ final class AdmissionProbe {
 
     private enum Outlook {
         ADMITTED,
-        /** The pending pings, and syncs, could get the request admitted. */
+        /** The pending pings, and syncs, could get the request admitted, or leave a missing cover as its only blocker. */
         AWAITS_PROBES,
         /** It also needs the report of a member that is catching up, as a home does for a moment after its return. */
         AWAITS_CATCH_UP,
@@ -259,13 +259,18 @@ final class AdmissionProbe {
         }
         RemovalAdmission bestCase = RemovalAdmission.forRequest(state, request, bestEvidence);
         boolean isSafeIfUpToDate = bestCase.isSafeIfUpToDate();
+        RemovalAdmission admission = RemovalAdmission.forRequest(state, request, evidence);
+        // Nodes that are only slow or lagging must not hide that the remedy is a declared loss.
+        if (!isSafeIfUpToDate && bestCase.lacksOnlyCover() && !admission.lacksOnlyCover()) {
+            return new Evaluation(command, Outlook.AWAITS_PROBES, admission.listPartitionsWithoutEnoughHolders());
+        }
         if (!isSafeIfUpToDate && !bestCase.awaitsCatchUp()) {
             return new Evaluation(command, Outlook.UNSAFE, List.of());
         }
         return new Evaluation(
                 command,
                 isSafeIfUpToDate ? Outlook.AWAITS_PROBES : Outlook.AWAITS_CATCH_UP,
-                RemovalAdmission.forRequest(state, request, evidence).listShortPartitions());
+                admission.listShortPartitions());
     }
 
     /** Asks the responders of {@code partitions} that were not asked yet to sync them, and returns whether there are any. */

@@ -73,6 +73,21 @@ public final class RemovalAdmission {
         return findBlockersIfUpToDate(listPartitions()).isEmpty();
     }
 
+    /** Whether only a missing cover would refuse the request if all counted members were up to date. */
+    public boolean lacksOnlyCover() {
+        List<Blocker> blockers = findBlockersIfUpToDate(listPartitions());
+        return blockers.size() == 1 && blockers.getFirst().code() == Blocker.Code.NO_COVER;
+    }
+
+    /** Returns the partitions that would have too few copies even if all counted members were up to date. */
+    public List<Integer> listPartitionsWithoutEnoughHolders() {
+        return listPartitions().stream().filter(this::lacksHolders).toList();
+    }
+
+    private boolean lacksHolders(int partition) {
+        return !counting.hasEnoughCopies(map, map.getAssignment(partition), id -> isCounted(id, partition));
+    }
+
     /** Whether the request lacks only copies that counted current members are making. */
     public boolean awaitsCatchUp() {
         List<Blocker> blockers = findBlockersIfUpToDate(listPartitions());
@@ -92,8 +107,7 @@ public final class RemovalAdmission {
     /** Returns the partitions for which the evidence shows too few copies. */
     public List<Integer> listShortPartitions() {
         return listPartitions().stream()
-                .filter(partition -> isUnproven(partition)
-                        || !counting.hasEnoughCopies(map, map.getAssignment(partition), id -> isCounted(id, partition)))
+                .filter(partition -> isUnproven(partition) || lacksHolders(partition))
                 .toList();
     }
 
@@ -111,13 +125,36 @@ public final class RemovalAdmission {
     }
 
     private List<Blocker> findBlockersIfUpToDate(List<Integer> partitions) {
-        List<Blocker> blockers = new ArrayList<>(findCopyBlockers(map, partitions, this::isCounted, counting));
+        List<Integer> uncoveredPartitions = listUncoveredPartitions(partitions);
+        List<Blocker> blockers = new ArrayList<>(
+                findCopyBlockers(map, omitAwaitingCover(partitions, uncoveredPartitions), this::isCounted, counting));
         if (type != OperationType.MAINTENANCE) {
-            findCoverBlocker(partitions.stream().filter(this::needsCoverCheck).toList())
-                    .ifPresent(blockers::add);
+            createCoverBlocker(uncoveredPartitions).ifPresent(blockers::add);
             new CapacityCheck(state, nodeIds, evidence).findBlocker().ifPresent(blockers::add);
         }
         return List.copyOf(blockers);
+    }
+
+    /**
+     * Omits the uncovered partitions that two responding nodes have copied before. Those cannot show that they are up to date without a
+     * cover, which is therefore the only cause of the refusal.
+     */
+    private List<Integer> omitAwaitingCover(List<Integer> partitions, List<Integer> uncoveredPartitions) {
+        Set<Integer> omitted = uncoveredPartitions.stream()
+                .filter(partition ->
+                        map.hasVersion4Rules() && countRespondingHolders(partition) >= SafetyCheck.MIN_LIVE_COPIES)
+                .collect(Collectors.toSet());
+        return partitions.stream()
+                .filter(partition -> !omitted.contains(partition))
+                .toList();
+    }
+
+    private long countRespondingHolders(int partition) {
+        Assignment assignment = map.getAssignment(partition);
+        return assignment.listAssignedNodeIds().stream()
+                .map(map::getNode)
+                .filter(node -> node.isLive() && evidence.hasResponded(node) && assignment.hasEverSynced(node.id()))
+                .count();
     }
 
     private List<Integer> listUnprovenPartitions(List<Integer> partitions) {
@@ -187,13 +224,21 @@ public final class RemovalAdmission {
      * A silent node hands nothing over, and may have the only copy of a blob if its peer's disk is old. So the responding nodes must
      * be able to prove that they have all blobs of {@code affectedPartitions}.
      */
-    private Optional<Blocker> findCoverBlocker(List<Integer> affectedPartitions) {
+    private List<Integer> listUncoveredPartitions(List<Integer> partitions) {
+        if (type == OperationType.MAINTENANCE) {
+            return List.of();
+        }
+        List<Integer> affectedPartitions =
+                partitions.stream().filter(this::needsCoverCheck).toList();
         IntPredicate hasResponded = id -> evidence.hasResponded(map.getNode(id));
-        List<Integer> partitions = SafetyCheck.listUncoveredPartitions(
+        return SafetyCheck.listUncoveredPartitions(
                         state, listSilentNodeIds(affectedPartitions), hasResponded, /* includesFormerHolders= */ false)
                 .stream()
                 .filter(Set.copyOf(affectedPartitions)::contains)
                 .toList();
+    }
+
+    private Optional<Blocker> createCoverBlocker(List<Integer> partitions) {
         if (partitions.isEmpty()) {
             return Optional.empty();
         }

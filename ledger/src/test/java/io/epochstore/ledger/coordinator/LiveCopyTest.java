@@ -132,6 +132,33 @@ class LiveCopyTest {
         assertThat(listBlockedPartitions(RETIRE, names.get(0))).contains(0);
     }
 
+    /** The restarted member cannot end its lag without a cover. Other members can, if they fetch what they have missed. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void lagIsNoBlockerBesideAMissingCoverUnlessItOutlastsTheProbe(boolean canOthersFetch) {
+        fixture = new CoordinatorFixture(6, 6, 4);
+        List<String> names = listMemberNames();
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fixture.killNodes(names.get(0));
+        fixture.restartNode(names.get(1));
+        fixture.runSeconds(3);
+        fixture.commitUncoveredReports(names.get(1));
+        List<Integer> partitions = IntStream.range(0, fixture.getState().map().getPartitionCount())
+                .boxed()
+                .toList();
+        fixture.nodes.forEach((name, node) -> {
+            node.laggingPartitions = partitions;
+            node.canFetchMissedWrites = canOthersFetch && !name.equals(names.get(1));
+        });
+        fixture.runSeconds(1);
+
+        assertThat(submitOperation(RETIRE, names.get(0)).blockers().stream()
+                        .map(blocker -> blocker.code())
+                        .distinct())
+                .containsExactlyElementsOf(
+                        canOthersFetch ? List.of("NO_COVER") : List.of("TOO_FEW_COPIES", "NO_COVER"));
+    }
+
     @Test
     void setThatAbsorbsAnEarlierOneDuringTheProbeNeedsProof() {
         fixture = new CoordinatorFixture(3, 3);
