@@ -89,6 +89,16 @@ succeeded before, and all do now (`DistantReadTest.readsLeaveReplicasThatAnswerO
 
 A false alarm of `REPAIR`. The only other node had 4,561 free bytes for a blob of 65,537, and was in no current set of the partition, so the planner rightly gave it nothing and it never tried. A third copy on such a node must now fit.
 
+## Seed 16033836: a retire that ended just after its peers had died
+
+`LAST_COPY`. A drained node was `DOWN`. All three members answered the probe for its retire and were then killed. The probe waited 0.6 s more for a report, and the retire was accepted and done within 50 ms, since their last heartbeats
+were still recent. Dating the check from the request, as for admission, would have excused it. Instead the two live copies now need a heartbeat of the retire's epoch, which costs at most one heartbeat interval.
+`LiveCopyTest.retireOfAStoppedFormerHolderNeedsHeartbeatsAfterItsAcceptance` has the case.
+
+## Seed 16027101: a confirmation of a full node
+
+A bug of admission: [confirmation-outlasts-fullness](bugs/confirmation-outlasts-fullness.md).
+
 ## Seed 16004566: a claim that recovery dropped
 
 A bug of the store: [unread-repair-supersedes-claim-record](bugs/unread-repair-supersedes-claim-record.md).

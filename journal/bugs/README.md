@@ -43,6 +43,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [drain-done-on-reports-of-dead-replicas](drain-done-on-reports-of-dead-replicas.md)
 - [drained-node-counts-corrupt-copy](drained-node-counts-corrupt-copy.md)
 - [drained-node-falsely-safe-to-stop](drained-node-falsely-safe-to-stop.md)
+- [confirmation-outlasts-fullness](confirmation-outlasts-fullness.md)
 - [duplicate-write-missing-from-tail](duplicate-write-missing-from-tail.md)
 - [first-fetched-blob-hides-lag](first-fetched-blob-hides-lag.md)
 - [full-member-counts-for-refused-writes](full-member-counts-for-refused-writes.md)

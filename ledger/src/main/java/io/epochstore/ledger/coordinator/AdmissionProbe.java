@@ -15,6 +15,7 @@ import io.epochstore.core.runtime.Lane;
 import io.epochstore.ledger.planner.ClusterObservation;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.state.AdmissionEvidence;
+import io.epochstore.ledger.state.AdmissionEvidence.SyncResult;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Operation;
@@ -27,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -80,6 +82,9 @@ final class AdmissionProbe {
     private final NavigableMap<Integer, Long> responders = new TreeMap<>();
     private final Map<Integer, Set<Integer>> requestedPartitionsByNodeId = new TreeMap<>();
     private final Map<Integer, Set<Integer>> syncedPartitionsByNodeId = new TreeMap<>();
+
+    /** By node and partition, the epoch in which a full node outside the current set has confirmed for its substitute. */
+    private final Map<Integer, Map<Integer, Long>> forwardingEpochsByNodeId = new TreeMap<>();
 
     /** The incarnation of each node whose ping is pending. */
     private final Map<Integer, Long> pendingPings = new TreeMap<>();
@@ -220,6 +225,7 @@ final class AdmissionProbe {
             scheduleEvaluation();
             return;
         }
+        discardOutdatedForwardings();
         LedgerState state = ledger.getState();
         AdmissionEvidence evidence = createEvidence();
         long timeMillis = loop.readWallClockMillis();
@@ -296,19 +302,42 @@ final class AdmissionProbe {
                 map.getNode(nodeId),
                 new SyncRequest.SyncPartitions(map.epoch(), nodePartitions),
                 SyncRequest.SyncPartitions.SYNC_TIMEOUT_NANOS + TIMEOUT_NANOS,
-                response -> recordSync(nodeId, response)));
+                response -> recordSync(map, nodeId, response)));
         return !partitionsByNodeId.isEmpty();
     }
 
     /** If a later incarnation than the pong's has answered, the state machine does not count the node at all. */
-    private void recordSync(int nodeId, Response response) {
-        if (response instanceof Response.Inventory inventory) {
-            syncedPartitionsByNodeId
-                    .computeIfAbsent(nodeId, _ -> new TreeSet<>())
-                    .addAll(inventory.partitions().stream()
-                            .filter(requestedPartitionsByNodeId.getOrDefault(nodeId, Set.of())::contains)
-                            .toList());
+    private void recordSync(ClusterMap requestMap, int nodeId, Response response) {
+        if (!(response instanceof Response.Inventory inventory)) {
+            return;
         }
+        Set<Integer> syncedPartitions = syncedPartitionsByNodeId.computeIfAbsent(nodeId, _ -> new TreeSet<>());
+        for (int partition : inventory.partitions()) {
+            if (requestedPartitionsByNodeId.getOrDefault(nodeId, Set.of()).contains(partition)
+                    && syncedPartitions.add(partition)
+                    && requestMap.getNode(nodeId).isFull()
+                    && !requestMap.getAssignment(partition).current().contains(nodeId)) {
+                forwardingEpochsByNodeId
+                        .computeIfAbsent(nodeId, _ -> new TreeMap<>())
+                        .put(partition, requestMap.epoch());
+            }
+        }
+    }
+
+    /** Discards the confirmations of nodes that are no longer full or may have another substitute, so that those are asked again. */
+    private void discardOutdatedForwardings() {
+        ClusterMap map = ledger.getMap();
+        forwardingEpochsByNodeId.forEach((nodeId, epochsByPartition) -> {
+            List<Integer> outdatedPartitions = epochsByPartition.entrySet().stream()
+                    .filter(entry -> !SyncResult.isForwardingCurrent(map, nodeId, entry.getKey(), entry.getValue()))
+                    .map(Map.Entry::getKey)
+                    .toList();
+            for (Integer partition : outdatedPartitions) {
+                epochsByPartition.remove(partition);
+                Objects.requireNonNull(syncedPartitionsByNodeId.get(nodeId)).remove(partition);
+                Objects.requireNonNull(requestedPartitionsByNodeId.get(nodeId)).remove(partition);
+            }
+        });
     }
 
     private AdmissionEvidence createEvidence() {
@@ -318,10 +347,12 @@ final class AdmissionProbe {
                         syncedPartitionsByNodeId.getOrDefault(nodeId, Set.of()).contains(partition));
         NavigableMap<Integer, List<Integer>> syncedPartitions = new TreeMap<>();
         syncedPartitionsByNodeId.forEach((nodeId, partitions) -> syncedPartitions.put(nodeId, List.copyOf(partitions)));
+        NavigableMap<Integer, List<Integer>> forwardedPartitions = new TreeMap<>();
+        forwardingEpochsByNodeId.forEach((nodeId, epochsByPartition) ->
+                forwardedPartitions.put(nodeId, List.copyOf(epochsByPartition.keySet())));
         // The epoch of the request would not do: a later set can absorb an earlier one with the same members, and its
         // writes.
-        return evidence.withSync(
-                new AdmissionEvidence.SyncResult(ledger.getMap().epoch(), syncedPartitions));
+        return evidence.withSync(new SyncResult(ledger.getMap().epoch(), syncedPartitions, forwardedPartitions));
     }
 
     /** Returns the evidence if every pending ping were answered, and every lagging node synced. */

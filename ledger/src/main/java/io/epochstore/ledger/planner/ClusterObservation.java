@@ -58,19 +58,24 @@ public record ClusterObservation(
 
     /** Returns the filter that decides by the heartbeats whether a node may stop. */
     public HolderFilter createStopFilter() {
-        return createFilter(/* needsVerification= */ true);
+        return createStopFilter(0);
+    }
+
+    /** As {@link #createStopFilter()}, but a live copy also needs a heartbeat of {@code minEpoch} or later. */
+    public HolderFilter createStopFilter(long minEpoch) {
+        return createFilter(/* needsVerification= */ true, minEpoch);
     }
 
     /** As {@link #createStopFilter}, as if every verification had ended. */
     public HolderFilter createVerifiedStopFilter() {
-        return createFilter(/* needsVerification= */ false);
+        return createFilter(/* needsVerification= */ false, /* minEpoch= */ 0);
     }
 
-    private HolderFilter createFilter(boolean needsVerification) {
+    private HolderFilter createFilter(boolean needsVerification, long minEpoch) {
         return new HolderFilter() {
             @Override
             public boolean isCounted(int nodeId, int partition) {
-                return isSoundHolder(nodeId, partition);
+                return isSoundHolder(nodeId, partition) && getNode(nodeId).adoptedEpoch() >= minEpoch;
             }
 
             @Override

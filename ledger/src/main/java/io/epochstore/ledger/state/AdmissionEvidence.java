@@ -7,6 +7,7 @@ import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +43,23 @@ public record AdmissionEvidence(
      *
      * @param epoch the newest when the leader evaluated the evidence
      * @param partitionsByNodeId each in ascending order
+     * @param forwardedPartitionsByNodeId those of them, in ascending order, in which a full node's substitute has fetched the writes instead
      */
-    public record SyncResult(long epoch, NavigableMap<Integer, List<Integer>> partitionsByNodeId) {}
+    public record SyncResult(
+            long epoch,
+            NavigableMap<Integer, List<Integer>> partitionsByNodeId,
+            @Since(4) NavigableMap<Integer, List<Integer>> forwardedPartitionsByNodeId) {
+        /** Creates a result without full nodes. */
+        public SyncResult(long epoch, NavigableMap<Integer, List<Integer>> partitionsByNodeId) {
+            this(epoch, partitionsByNodeId, Collections.emptyNavigableMap());
+        }
+
+        /** Whether the confirmation that a full node gave for its substitute in {@code epoch} still holds in {@code map}. */
+        public static boolean isForwardingCurrent(ClusterMap map, int nodeId, int partition, long epoch) {
+            return map.getNode(nodeId).isFull()
+                    && map.getAssignment(partition).current().startEpoch() <= epoch;
+        }
+    }
 
     /** Whether the node answered the probe and has not registered again since. */
     public boolean hasResponded(NodeInfo node) {
@@ -54,9 +70,19 @@ public record AdmissionEvidence(
         return new AdmissionEvidence(responders, spaceByNodeId, unavailableDigests, deficientPartitions, newSync);
     }
 
-    boolean isUpToDate(int nodeId, int partition) {
-        return sync == null
-                || Collections.binarySearch(sync.partitionsByNodeId().getOrDefault(nodeId, List.of()), partition) >= 0;
+    boolean isUpToDate(ClusterMap map, int nodeId, int partition) {
+        if (sync == null) {
+            return true;
+        }
+        boolean isForwarded =
+                map.hasVersion4Rules() && containsPartition(sync.forwardedPartitionsByNodeId(), nodeId, partition);
+        return containsPartition(sync.partitionsByNodeId(), nodeId, partition)
+                && (!isForwarded || SyncResult.isForwardingCurrent(map, nodeId, partition, sync.epoch()));
+    }
+
+    private static boolean containsPartition(
+            Map<Integer, List<Integer>> partitionsByNodeId, int nodeId, int partition) {
+        return Collections.binarySearch(partitionsByNodeId.getOrDefault(nodeId, List.of()), partition) >= 0;
     }
 
     /** Whether {@code set} needs proof. One that began after the leader's evaluation does only if it may have absorbed an earlier set. */

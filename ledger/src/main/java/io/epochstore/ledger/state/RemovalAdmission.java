@@ -121,7 +121,7 @@ public final class RemovalAdmission {
         return createCopyBlockers(
                 map,
                 listUnprovenPartitions(partitions),
-                (id, partition) -> isCounted(id, partition) && evidence.isUpToDate(id, partition));
+                (id, partition) -> isCounted(id, partition) && evidence.isUpToDate(map, id, partition));
     }
 
     private List<Blocker> findBlockersIfUpToDate(List<Integer> partitions) {
@@ -176,7 +176,7 @@ public final class RemovalAdmission {
                                         assignment,
                                         set,
                                         id -> isCounted(id, partition),
-                                        id -> evidence.isUpToDate(id, partition))
+                                        id -> evidence.isUpToDate(map, id, partition))
                                 < SafetyCheck.MIN_LIVE_COPIES);
     }
 

@@ -206,8 +206,8 @@ public final class OperationProgress {
             case DRAIN -> filter.isAssignedTo(state, partition) || !permitsStop(partition);
             case RETIRE ->
                 !nodeIds.stream()
-                        .allMatch(
-                                id -> SafetyCheck.permitsRetire(state, partition, id, observation.createStopFilter()));
+                        .allMatch(id -> SafetyCheck.permitsRetire(
+                                state, partition, id, observation.createStopFilter(operation.epoch())));
             case MAINTENANCE -> !permitsStop(partition);
             case DECLARE_LOSS -> !assignment.isSettled() && awaitsDeclaredLoss(partition);
             case RELABEL ->

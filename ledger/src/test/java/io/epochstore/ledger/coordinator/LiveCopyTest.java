@@ -10,17 +10,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.coordinator.CoordinatorFixture.FakeNode;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.HolderFilter;
+import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.OperationRequest;
 import io.epochstore.ledger.state.Outcome;
 import io.epochstore.ledger.state.SafetyCheck;
 import io.epochstore.ledger.state.StateMachine;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
@@ -106,6 +111,59 @@ class LiveCopyTest {
 
     @ParameterizedTest
     @ValueSource(ints = {3, 4})
+    void confirmationOfAFullHomeEndsWithItsFullness(int clusterVersion) {
+        FakeNode home = prepareFullHome(clusterVersion);
+        // Its pulls would fail, so only the first answer, which is for the substitute, confirms anything.
+        fixture.loop.schedule(TimeUnit.MILLISECONDS.toNanos(500), () -> {
+            home.freeBytes = LedgerFixture.CAPACITY_BYTES;
+            home.canFetchMissedWrites = false;
+        });
+
+        submitOperation(MAINTENANCE, listMemberNames().get(1));
+
+        Map<Integer, List<Integer>> confirmations =
+                getLastRequest().evidence().sync().partitionsByNodeId();
+        assertThat(confirmations.get(home.registration.nodeId())).isEmpty();
+        assertThat(confirmations.values()).anyMatch(partitions -> partitions.contains(0));
+    }
+
+    private Command.SubmitOperation getLastRequest() {
+        return (Command.SubmitOperation) fixture.appendedCommands.stream()
+                .filter(Command.SubmitOperation.class::isInstance)
+                .toList()
+                .getLast();
+    }
+
+    @Test
+    void confirmationOfAFullHomeIsCheckedAgainWhenTheRequestIsApplied() {
+        FakeNode home = prepareFullHome(4);
+        LedgerState state = fixture.getState();
+        submitOperation(MAINTENANCE, listMemberNames().get(1));
+        Command request = getLastRequest();
+        NodeInfo node = state.map().findNode(home.profile.endpoint().name());
+        Command clearFullness =
+                new Command.ChangeFullness(0, false, new TreeMap<>(Map.of(node.id(), node.incarnation())));
+
+        Outcome outcome = StateMachine.applyCommand(
+                        StateMachine.applyCommand(state, clearFullness).state(), request)
+                .outcome();
+
+        assertThat(((Outcome.Decided) outcome).operation().state()).isEqualTo(OperationState.REFUSED);
+    }
+
+    /** Returns a full node whose slot in partition 0 a substitute has taken. No node reports a sync. */
+    private FakeNode prepareFullHome(int clusterVersion) {
+        fixture = new CoordinatorFixture(4, 4, clusterVersion);
+        String name = listMemberNames().getFirst();
+        fixture.nodes.values().forEach(node -> node.canSync = false);
+        fixture.nodes.get(name).freeBytes = 0;
+        fixture.runUntil(() -> !listMemberNames().contains(name), 20);
+        fixture.runSeconds(5);
+        return fixture.nodes.get(name);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
     void maintenanceNeedsPeersThatSyncAfterTheRequest(int clusterVersion) {
         fixture = new CoordinatorFixture(3, 3, clusterVersion);
         fixture.nodes.get("node-3").canFetchMissedWrites = false;
@@ -157,6 +215,23 @@ class LiveCopyTest {
                         .distinct())
                 .containsExactlyElementsOf(
                         canOthersFetch ? List.of("NO_COVER") : List.of("TOO_FEW_COPIES", "NO_COVER"));
+    }
+
+    @Test
+    void retireOfAStoppedFormerHolderNeedsHeartbeatsAfterItsAcceptance() {
+        fixture = new CoordinatorFixture(6, 6);
+        String drained = listMemberNames().getFirst();
+        fixture.runOperation(DRAIN, drained);
+        fixture.killNodes(drained);
+        // These nodes answer the probe, and their last heartbeats are still recent at the acceptance.
+        fixture.nodes.values().forEach(node -> node.reachesLedger = false);
+
+        OperationStatus retire = submitOperation(RETIRE, drained);
+        fixture.runSeconds(1);
+        assertThat(fixture.describeOperation(retire.id()).isFinished()).isFalse();
+
+        fixture.nodes.values().forEach(node -> node.reachesLedger = node.isReachable);
+        fixture.runUntil(() -> fixture.describeOperation(retire.id()).state() == OperationState.DONE, 10);
     }
 
     @Test

@@ -90,18 +90,16 @@ final class SyncProbe {
         view.awaitEpoch(request.epoch(), () -> {
             if (view.isAtLeast(request.epoch())) {
                 new SyncProbe(context, fetcher, assignedPartitions.getSetStarts(), responder)
-                        .startPulls(
-                                request.partitions(),
-                                forwarder.streamPendingPartitions().collect(Collectors.toSet()));
+                        .startPulls(request, forwarder.streamPendingPartitions().collect(Collectors.toSet()));
             } else {
                 responder.accept(view.createLagFailure(request.epoch()));
             }
         });
     }
 
-    private void startPulls(List<Integer> partitions, Set<Integer> unforwardedPartitions) {
+    private void startPulls(SyncPartitions request, Set<Integer> unforwardedPartitions) {
         Map<Integer, Queue<Pull>> pullsByPeerId = new TreeMap<>();
-        for (int partition : partitions) {
+        for (int partition : request.partitions()) {
             if (partition < 0
                     || partition >= map.assignments().size()
                     || syncedPartitions.contains(partition)
@@ -110,9 +108,10 @@ final class SyncProbe {
                 continue;
             }
             if (self.isFull() && !map.getAssignment(partition).current().contains(self.id())) {
-                // The substitute stores the writes that this node has missed.
+                // The substitute stores the writes that this node has missed. The leader must know that from its own
+                // map.
                 pulledLogsByPartition.remove(partition);
-                if (!unforwardedPartitions.contains(partition)) {
+                if (map.epoch() == request.epoch() && !unforwardedPartitions.contains(partition)) {
                     syncedPartitions.add(partition);
                 }
                 continue;

@@ -204,6 +204,19 @@ class SyncProbeTest extends SyncTestBase {
         assertThat(getHeartbeat(4).laggingPartitions()).contains(PARTITION);
     }
 
+    /** The leader tells such a confirmation from one of the node's own copies only by the map of its request. */
+    @Test
+    void fullHomeConfirmsForItsSubstituteOnlyInTheEpochOfTheRequest() {
+        long earlierEpoch = replaceNode0WithNode3(List.of(3));
+        changeNode(0, node -> node.withFull(true));
+        runSeconds(5);
+
+        Response response = call(0, new SyncPartitions(earlierEpoch, List.of(PARTITION)));
+
+        assertThat(((Response.Inventory) response).partitions()).isEmpty();
+        assertThat(syncPartition(0)).containsExactly(PARTITION);
+    }
+
     private void stopNodesAndMarkDown(int... nodeIds) {
         for (int nodeId : nodeIds) {
             stopNode(nodeId);
