@@ -153,7 +153,7 @@ public final class RemovalAdmission {
         Assignment assignment = map.getAssignment(partition);
         return assignment.listAssignedNodeIds().stream()
                 .map(map::getNode)
-                .filter(node -> node.isLive() && evidence.hasResponded(node) && assignment.hasEverSynced(node.id()))
+                .filter(node -> evidence.hasResponded(node) && node.isLive() && assignment.hasEverSynced(node.id()))
                 .count();
     }
 

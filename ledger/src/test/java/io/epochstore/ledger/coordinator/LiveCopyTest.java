@@ -251,7 +251,7 @@ class LiveCopyTest {
 
     @Test
     void setThatAbsorbsAnEarlierOneAfterTheProbeNeedsProof() {
-        fixture = new CoordinatorFixture(3, 3);
+        fixture = new CoordinatorFixture(3, 3, 4);
         fixture.nodes.values().forEach(node -> node.canSync = false);
         fixture.nodes.get("node-3").canFetchMissedWrites = false;
         assertThat(submitOperation(MAINTENANCE, "node-1").state()).isEqualTo(OperationState.REFUSED);

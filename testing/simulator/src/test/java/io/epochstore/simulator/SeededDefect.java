@@ -107,7 +107,7 @@ enum SeededDefect {
                     "counting.permitsFormerHolderStop(",
                     "CopyCounting.BY_FULL_HOLDER.permitsFormerHolderStop("),
             new SourcePatch("ledger.state.SafetyCheck", "!map.needsIntactCopies(node)", "true")),
-    ADMISSION_WITHOUT_SYNC("ledger.state.AdmissionEvidence", "return sync == null", "return true"),
+    ADMISSION_WITHOUT_SYNC("ledger.state.AdmissionEvidence", "if (sync == null)", "if (true)"),
     DECLARATION_OUTLIVES_UPLOAD(
             new SourcePatch("store.LossDeclarations", "&& copy.sequence() == sequence", ""),
             new SourcePatch("store.LossDeclarations", "declaredSequences.remove(digest) != null", "false")),
