@@ -150,7 +150,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [batching](batching.md) | Syncs and probes are paced, and polls only on request | Paced polls by default; longer ticks |
 | [probe-costs](probe-costs.md) | A UDP socket without a channel; busy clients read the epoch through one node; a spare member for writes only after a loss | `recvmmsg`; relays in a small cluster |
-| [thread-priorities](thread-priorities.md) | Short time slices for the threads of small requests; compilers at nice 10 unless a thread never sleeps | **Loops at a negative nice value**; compilers at `SCHED_IDLE` |
+| [thread-priorities](thread-priorities.md) | Short time slices for the threads of small requests; the compilers of a warm process at nice 10 unless a thread never sleeps | **Loops at a negative nice value**; compilers at `SCHED_IDLE` |
 | [misses-during-epochs](misses-during-epochs.md) | Fewer batches of sync reports under load; a node holds a request for a map that is on its way | |
 | [small-request-costs](small-request-costs.md) | Where the CPU time of small requests goes with TLS; acknowledgments wait for a packet, and responses for nothing | Clients that hold their requests |
 | [shared-epoch-reads](shared-epoch-reads.md) | Misses share their ledger reads, and send them early | A common node for all clients |

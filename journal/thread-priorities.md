@@ -36,5 +36,8 @@ A higher priority for the loops was built and removed. It starves what they depe
 
 The replica's loop, the member's loop, and the commit and read threads have the short slice. The last two were not timed alone.
 
-The compilers have nice 10 unless another thread never sleeps. That is the case in which a low priority once collapsed a restart ([jvm-options](jvm-options.md#a-low-priority-starves-a-cold-process)); a backlog alone does not show it.
-The limit is 80% of the time until the optimizing compiler has had 4 s, and 98% afterwards. Neither was tuned.
+The compilers have nice 10 once the optimizing one has had 4 s of CPU time, unless another thread runs or waits for 98% of the time. That is the case in which a low priority once collapsed a restart
+([jvm-options](jvm-options.md#a-low-priority-starves-a-cold-process)); a backlog alone does not show it. Neither limit was tuned.
+
+The runs above also lowered the compilers of a cold process whose threads were under 80% busy. That was removed: in `restart-under-load --rate 200000`, with 11 servers on 3 CPUs and no ahead-of-time cache, goodput averaged 4% from
+second 17 to 35, against 13% before the changes. Both are collapses, and each is one run.

@@ -16,7 +16,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gives the JVM's compilers a low priority unless the process is overloaded. They have a backlog for a minute after a start, and at the normal
+ * Gives the JVM's compilers a low priority unless the process is cold or overloaded. They have a backlog for a minute after a start, and at the normal
  * priority they would take the CPU from the event loops for milliseconds at a time. But a low priority keeps a cold process on busy CPUs
  * slow, and so its CPUs busy. See {@code journal/thread-priorities.md}.
  */
@@ -34,20 +34,13 @@ final class CompilerPriority {
     // Shares of the time in which a thread runs or waits for a CPU. A compiler does so exactly while its queue has a
     // method.
     private static final double BACKLOG_SHARE = 0.5;
-    private static final double COLD_OVERLOAD_SHARE = 0.8;
-    private static final double WARM_OVERLOAD_SHARE = 0.98;
+    private static final double OVERLOAD_SHARE = 0.98;
 
     /** The priority changes once this many consecutive samples ask for it. */
     private static final int CHANGE_SAMPLE_COUNT = 2;
 
-    private final boolean canRaisePriority;
     private int dissentingSampleCount;
     private boolean isLow;
-
-    /** Without {@code canRaisePriority} a low priority is final, and so waits for the end of the warm-up. */
-    CompilerPriority(boolean canRaisePriority) {
-        this.canRaisePriority = canRaisePriority;
-    }
 
     static void startControl() {
         Thread.ofPlatform().name("compiler-priority").daemon().start(() -> {
@@ -77,9 +70,7 @@ final class CompilerPriority {
      * @param maxBusyShare that of the busiest other thread since the last sample
      */
     boolean recordSample(long optimizerRunNanos, double maxBusyShare) {
-        boolean isCold = optimizerRunNanos < WARM_UP_CPU_TIME.toNanos();
-        boolean shouldBeLow =
-                isCold ? canRaisePriority && maxBusyShare < COLD_OVERLOAD_SHARE : maxBusyShare < WARM_OVERLOAD_SHARE;
+        boolean shouldBeLow = isWarm(optimizerRunNanos) && maxBusyShare < OVERLOAD_SHARE;
         dissentingSampleCount = shouldBeLow == isLow ? 0 : dissentingSampleCount + 1;
         if (dissentingSampleCount == CHANGE_SAMPLE_COUNT) {
             dissentingSampleCount = 0;
@@ -103,16 +94,17 @@ final class CompilerPriority {
 
     private static void controlThreads(Path optimizer, Path baseline) throws IOException, InterruptedException {
         int normalNiceValue = readNiceValue(optimizer);
-        var priority = new CompilerPriority(testPriorityRaise());
+        var priority = new CompilerPriority();
         SchedulerSample lastSample = SchedulerSample.read(optimizer);
         Map<Path, SchedulerSample> lastSamples = Map.of();
         while (normalNiceValue < LOW_NICE_VALUE) {
             Thread.sleep(SAMPLE_INTERVAL);
             SchedulerSample sample = SchedulerSample.read(optimizer);
-            // Without a backlog the priority hardly matters, so a warm process reads only one file.
-            Map<Path, SchedulerSample> samples = computeBusyShare(lastSample, sample) >= BACKLOG_SHARE
-                    ? sampleOtherThreads(List.of(optimizer, baseline))
-                    : Map.of();
+            // The load matters only to a warm process with a backlog, so any other reads one file.
+            Map<Path, SchedulerSample> samples =
+                    isWarm(sample.runNanos()) && computeBusyShare(lastSample, sample) >= BACKLOG_SHARE
+                            ? sampleOtherThreads(List.of(optimizer, baseline))
+                            : Map.of();
             boolean wasLow = priority.isLow;
             boolean isFirstOfBacklog = lastSamples.isEmpty() && !samples.isEmpty();
             if (!isFirstOfBacklog
@@ -125,13 +117,8 @@ final class CompilerPriority {
         }
     }
 
-    /** Lowers the calling thread's priority by one step, and returns whether it could undo that. */
-    private static boolean testPriorityRaise() throws IOException {
-        Path currentThread = Path.of("/proc/thread-self").toRealPath();
-        int niceValue = readNiceValue(currentThread);
-        setNiceValue(currentThread, niceValue + 1);
-        setNiceValue(currentThread, niceValue);
-        return readNiceValue(currentThread) == niceValue;
+    private static boolean isWarm(long optimizerRunNanos) {
+        return optimizerRunNanos >= WARM_UP_CPU_TIME.toNanos();
     }
 
     private static List<Path> listThreads() throws IOException {

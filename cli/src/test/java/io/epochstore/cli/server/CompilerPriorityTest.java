@@ -48,30 +48,22 @@ class CompilerPriorityTest {
     }
 
     @Test
-    void staysNormalWhileAColdProcessIsBusy() {
-        var priority = new CompilerPriority(true);
+    void staysNormalUntilTheProcessIsWarmAndKeepsUp() {
+        var priority = new CompilerPriority();
 
-        assertThat(recordSamples(priority, 20, COLD_NANOS, 0.9)).containsOnly(false);
+        assertThat(recordSamples(priority, 20, COLD_NANOS, 0)).containsOnly(false);
+        assertThat(recordSamples(priority, 20, WARM_NANOS, 1)).containsOnly(false);
         assertThat(recordSamples(priority, 2, WARM_NANOS, 0.9)).containsExactly(false, true);
     }
 
     @Test
     void returnsToNormalForALastingOverloadButNotForABurst() {
-        var priority = new CompilerPriority(true);
-        assertThat(recordSamples(priority, 2, COLD_NANOS, 0.1)).containsExactly(false, true);
+        var priority = new CompilerPriority();
+        recordSamples(priority, 2, WARM_NANOS, 0.1);
 
         assertThat(recordSamples(priority, 1, WARM_NANOS, 1)).containsOnly(true);
         assertThat(recordSamples(priority, 1, WARM_NANOS, 0.9)).containsOnly(true);
         assertThat(recordSamples(priority, 3, WARM_NANOS, 1)).containsExactly(true, false, false);
-    }
-
-    @Test
-    void staysNormalUntilWarmIfThePriorityCannotBeRaised() {
-        var priority = new CompilerPriority(false);
-
-        assertThat(recordSamples(priority, 20, COLD_NANOS, 0)).containsOnly(false);
-        assertThat(recordSamples(priority, 20, WARM_NANOS, 1)).containsOnly(false);
-        assertThat(recordSamples(priority, 2, WARM_NANOS, 0.5)).containsExactly(false, true);
     }
 
     /** Returns for each sample whether the priority is low after it. */
