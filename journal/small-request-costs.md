@@ -108,16 +108,33 @@ Whole runs there differ by a factor of two, so the variants alternated every 3 s
 | `poll_interval=1ms` | 51,900 | 2.93; 2.30 | 1.5; 4.6 | 8.7 | No |
 
 With ticks, the third row delays only the second round of misses. Callers without ticks would have every request delayed, hence the restriction. The table's runs also halved the frame rate from which a connection waits; that was not kept.
+A closed loop of the 4 KiB mix lost nothing by it: 55,800 against 46,900 ops/s with 64 callers, and 124,500 against 123,900 with 512, in the last run of one cluster each.
 The last two rows are a real trade of 1.2 ms for an eighth of the loops' time. Beside three busy processes they raised the p99 by 1.8 ms each, and by 3 together. Netty's pooled allocator changed nothing.
 
 **Cold code decides the tail more than the packets do.** After a warm-up of 50 s instead of 10, the rig had a steady p99 of 4; 8 ms at the load of 315,000 ops/s instead of about 10; 18, and its compilers took 0.08 cores instead of 0.9.
 See also [probe-costs](probe-costs.md), [thread-priorities](thread-priorities.md) and [misses-during-epochs](misses-during-epochs.md).
 
+## Where the time goes now
+
+The whole benchmark on an idle 32-core guest, with those changes and the compilation policy of the same day. One run each; all were correct, and **none passed**. CPU figures are mean cores.
+
+| Ops/s | Worst GET; PUT p99 (ms) | Loops; their wait | Compilers | Ledger | Commit threads | Read threads | Socket threads | Verification and others | Drain (s) |
+|---|---|---|---|---|---|---|---|---|---|
+| 135,000 on disk | 23.8; 99.8 | 8.2; 2.7 | 1.7 | 1.1 | 1.3 | 0.8 | 0.4 | 0.8 | 34 |
+| 225,000 | 14.5; 27.4 | 8.8; 2.0 | 1.8 | 1.0 | 0.9 | 0.6 | 0.6 | 1.0 | 24 |
+| 315,000 | 22.9; 55.8 | 9.6; 2.2 | 1.7 | 1.1 | 0.8 | 0.6 | 0.6 | 0.8 | 33 |
+
+The loops' wait and the ledger's time are a quarter lower, but **the worst windows are no better than before**, within the spread of single runs on different guests.
+
 ## What stands in the way
 
-1. **The 16 cores are full once nodes are added**, at any rate from 225,000 ops/s. Besides the loops, 5 to 7 cores go to compilers, the ledger, commits and transfers, and preempt the loops.
-2. **The compilers never finish**: 1 to 2.5 cores for most of the run. Shared code such as `SslHandler` and the codecs is deoptimized whenever a new kind of traffic reaches it.
-3. **The ledger's threads take 1.3 to 1.8 cores, against 0.8 at `027a5e2b`.** The members' higher compile thresholds and the new spacing of probes came in between, and were not separated.
-4. **The new nodes fill for a minute** at 315,000 ops/s and above, so most windows have the cost of the transfers.
+1. **Large epochs decide the worst window.** Most seconds of the run at 225,000 ops/s have a GET p99 of 3 to 10 ms, but those of the drain, the maintenance, the resume and probably the dead node's substitution have 16 to 24.
+   In the rig, adopting the maintenance's map took each loop about 20 ms, all at once and in cold code: validation, `PartitionSync.update`, `MaintenanceVerifier` and `EntryPlacement`, none above a fifth. To try: spreading the changed
+   partitions over several iterations of the loop. Letting the verification's throttle rise over 3 s changed nothing (115; 334 ms in that second of the rig, against 83; 173), and was removed.
+2. **The compilers take 2.5 cores while the new nodes fill**, and 1.7 over the run. A node's optimizing compiler has had 6 s when the timed load begins, and 10 s at its end.
+3. **Packets take 7 cores at any rate**, and fewer packets cost latency.
+4. **On disk the PUT p99 is 30 to 55 ms from the add to the end of the fill.** The commit threads ran 1.3 cores and waited 2.2 for a CPU; their short time slice came after that run. The device was not sampled.
+5. The index takes 0.9 cores at 315,000 ops/s, spread over reads (30%), writes (30%), existence checks and sync, with two misses of the cache and TLB in each lookup. It was not changed.
+6. A node collects its young generation every 0.4 to 0.5 s for 4 ms, and 9 at p90. That is 1% of its time, and so at the p99.
 
-The generator's loops are 80% busy at 450,000 ops/s, so 900,000 also needs a client that is twice as cheap. The cost of claims in the default namespace was not timed against 0.3.0.
+The generator's loops are 80% busy at 450,000 ops/s, so 900,000 also needs a client that is twice as cheap.
