@@ -101,3 +101,10 @@ The remaining excess is the second in which two nodes are added, with a p99 of 3
 | Beside uploads | 2.6; 3.9 (55) | 3.0; 5.6 (60) | 5.9; 6.9 (91) | 4.3; 4.8 (107) |
 
 The host withheld CPU time in the Java client's runs.
+
+## Result
+
+**No target is shown to be met, and the kept changes have no clean measurement together.** The only run of the final code had a host that withheld 18 to 67 s of CPU time in each step, and `large.json` over HTTPS did not finish in its 85 s.
+With the Java client, a GET cost 1,381; 1,621; 1,791 µs, and a PUT in the same cluster 12,380; 11,568; 12,703.
+
+A PUT of 100 KiB has not regressed: 4,421; 3,928; 4,616 µs, against 5,837; 6,121; 5,155 for 0.3.0 at the same time on other CPUs.
