@@ -91,7 +91,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [rpc-transport](rpc-transport.md) | One write for each connection and loop iteration; 64-bit request IDs | A write for each frame; 16-bit generations (a false "absent"); a timer for each request |
 | [client-routing](client-routing.md) | A stale refusal carries only the epoch; failover is free and hedges have a budget | The delta in the refusal; a hedge budget alone |
-| [slow-nodes](slow-nodes.md) | No pings to a node whose kernel acknowledges; an overloaded node gets 1 third copy in 8 | A test of each such path after a fixed silence; substitutes for slow nodes |
+| [slow-nodes](slow-nodes.md) | No pings to a node whose kernel acknowledges; an overloaded node gets 1 third copy in 8, and refuses first attempts | A test of each such path after a fixed silence; a stricter probe for every impaired node |
 | [write-forwarding](write-forwarding.md) | The client sends three copies, and forwarding is an option | Forwarding by default; a chain |
 | [large-blobs](large-blobs.md) | `sendfile`, direct writes, and one home replica for reads | `RWF_DONTCACHE`; a larger upload window; trusting another replica's hash |
 | [large-reads](large-reads.md) | Borrowed buffers, one verifier, and Reno within a data center | Passing ownership; a checksum at both ends; BBR |

@@ -51,7 +51,51 @@ The overload is bistable, so a row's gain depends on whether the queue passes ab
 
 - The path test remains because a TCP proxy acknowledges what it cannot deliver. Behind one, a relay is now found after about 0.8 s instead of 0.3 s, and only if a caller waits.
 - Half the hedge delay for every impaired node gave 116; 70; 67; 65 ms. It was not kept, since a healthy node that is merely further away would stay avoided for good.
-- A healthy cluster skips no copy in these runs. A pause of 3 s at the three nodes failed 13 operations before, and none after. Its cost is that clients then skip about a quarter of those nodes' third
-  copies for 10 s, and a fifth, falling to none, in the next 10 s.
+- A healthy cluster skips no copy in these runs. A pause of 3 s at the three nodes failed 13 operations before, and none after. Its cost is that sync then brings about 30% of those nodes' copies
+  for 10 s, 20% in the next 10 s, and under 7% in the 20 s after that.
 
 **The trade-off** is that a blob has two copies for some seconds longer. That was already so for a node with a full backlog, and a node whose sync falls 15 s behind stops counting as a copy.
+
+## Writes alone need the node's help
+
+With only writes, at the same CPU load, clients learn too late: each needs one late answer, and by then the queue makes every write time out and be repeated. So a shedding node
+now refuses a quiet connection's first `Put`, and serves the retry. A saved write is not retried, which gives the others priority without a flag in the request.
+
+| Writes alone, a quarter of the speed | Failed | PUT p99 of each 10 s, ms |
+|---|---|---|
+| Before | 2,943 | 5,000 throughout |
+| The client's changes | 1,236 | 445; 5,000; 5,000; 1,460 |
+| **Also the refusal** | 0 | 92; 61; 60; 72 |
+| The same if a refusal costs 100 µs instead of 50 | 0 | 104; 61; 62; 70 |
+
+The simulated node only models this rule, which `AdmissionTest` checks in the real code. Under the mix it changes little: 107; 72; 69; 77 ms.
+
+## 240 simulated nodes
+
+1,000 clients with 45 operations a second each, service times 10 times as long, and 24 slow nodes. Healthy, the p99 is 42 ms for GETs, 41 ms for PUTs and 47 ms for checks.
+
+| | Failed | GET p99 | PUT p99 of each 10 s | Check p99 of each 10 s |
+|---|---|---|---|---|
+| Before | 5,737 | 43 to 53 | 5,000 throughout | 5,000; 5,000; 2,025; 2,024 |
+| After | 0 | 49 to 56 | 148; 81; 84; 83 | 212; 80; 99; 75 |
+
+## Real processes
+
+`slow-nodes.json` has 6 nodes, 1,200 TLS clients and 3,000 operations a second. Two nodes got 60% of the CPU time that they had used, for 50 s, so about a fifth of the partitions had two slow members.
+All processes shared 7 CPUs of a machine with a load average near 100, with data in memory and without the optimizing compiler. The builds alternated, and also differ by unrelated commits.
+
+| | Before | After |
+|---|---|---|
+| Failed operations | 514; 1,282; 924 | 0; 0; 0 |
+| PUT p99 of the median 5 s, s | 4.4; 4.6; 4.5 | 0.7; 0.6; 1.0 |
+
+In the first pair, the new build lacked the node's refusal, and the old one shared its CPUs with a simulator. One earlier run of the old build is omitted, since its generator fell 5 s behind.
+Of two runs of the new build without a slowdown, one also fell 5 s behind and failed 16,638 operations, probably from the machine's other load. The other failed none, and skipped 412 third copies of about 30,000.
+
+## Left
+
+- **The p99 target is not shown.** The simulated PUT p99 settles at 1.7 to 2.0 times the healthy one, after 2.7 to 3.6 times in the first 10 s. On real processes it was over 10 times. Nothing has run on separate machines.
+- At a sixth of the speed, the mix fails 635 operations in 30 s and then recovers. At an eighth, writes alone fail throughout. Each client must learn of each node by itself.
+  A list of slow nodes in the map or in responses would tell all at once, and also end the probes, which are a tenth of a slow node's load.
+- A substitute for a partition with two slow members was not built. It would remove them from the PUT p99, but costs epochs in an overload ([where-time-goes.md](where-time-goes.md)).
+- The catch-up of a restarted slow node, and the fall in goodput when many nodes go silent together, were not examined.
