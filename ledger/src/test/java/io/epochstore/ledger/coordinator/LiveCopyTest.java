@@ -151,6 +151,24 @@ class LiveCopyTest {
         assertThat(((Outcome.Decided) outcome).operation().state()).isEqualTo(OperationState.REFUSED);
     }
 
+    @Test
+    void noEpochComesBetweenTheEvaluationAndTheRequestBelowVersion4() {
+        fixture = new CoordinatorFixture(4, 4, 3);
+        // Each change is an epoch, and one is always uncommitted.
+        for (int index = 0; index < 200; index++) {
+            Map<String, String> values = Map.of("repair_delay", (600 + index) + "s");
+            fixture.loop.schedule(
+                    TimeUnit.MILLISECONDS.toNanos(index),
+                    () -> fixture.coordinator.getAdmin().changeSettings(values, "alice", "", null, _ -> {}));
+        }
+
+        OperationStatus operation = submitOperation(MAINTENANCE, "node-1");
+
+        assertThat(operation.state()).isNotEqualTo(OperationState.REFUSED);
+        assertThat(operation.epoch())
+                .isEqualTo(getLastRequest().evidence().sync().epoch() + 1);
+    }
+
     /** Returns a full node whose slot in partition 0 a substitute has taken. No node reports a sync. */
     private FakeNode prepareFullHome(int clusterVersion) {
         fixture = new CoordinatorFixture(4, 4, clusterVersion);
