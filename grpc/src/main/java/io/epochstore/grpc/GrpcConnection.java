@@ -305,8 +305,9 @@ final class GrpcConnection extends ChannelInboundHandlerAdapter {
         }
 
         @Override
-        public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) throws Http2Exception {
-            ServerStream stream = findStream(streamId);
+        public void onRstStreamRead(ChannelHandlerContext context, int streamId, long errorCode) {
+            // Against RFC 9113, grpcio 1.51 also resets a call that it cancels before its HEADERS.
+            ServerStream stream = streamsById.get(streamId);
             if (stream != null) {
                 stream.close();
                 // A draining connection closes after its next batch.

@@ -235,6 +235,16 @@ class GrpcConnectionTest {
     }
 
     @Test
+    void ignoresTheResetOfAStreamThatWasNotOpened() throws Exception {
+        connect(Duration.ofMinutes(5));
+        writeFrame(Http2FrameTypes.RST_STREAM, 0, 1, Unpooled.buffer().writeInt((int) Http2Error.CANCEL.code()));
+
+        sendRead(3, 1);
+
+        assertThat(readFrame(Http2FrameTypes.DATA).streamId()).isEqualTo(3);
+    }
+
+    @Test
     void gracefulCloseServesACallThatCrossesItsAnnouncement() throws Exception {
         connect(Duration.ofMinutes(5));
         server.closeGracefully();
