@@ -71,6 +71,11 @@ public final class LinkWindow {
         return usedSlotCount >= slotLimit || !waiters.isEmpty();
     }
 
+    /** Whether the link has lately delayed many reads. A late answer then says nothing about its node. */
+    boolean isCongested() {
+        return loop.readNanos() - congestionEndNanos < 0;
+    }
+
     /** Whether so few reads may be in flight that one stalled connection stops most of them. */
     boolean isNarrow() {
         return slotLimit <= MAX_NARROW_SLOT_COUNT;

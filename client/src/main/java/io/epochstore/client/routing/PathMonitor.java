@@ -25,6 +25,7 @@ final class PathMonitor {
     private static final long LONG_WAIT_EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
     private final EventLoop loop;
+    private final LinkWindow linkWindow;
     private final MapHistory history;
     private final RequestBudget pingBudget;
     private final LongSupplier congestionDelayNanos;
@@ -33,7 +34,13 @@ final class PathMonitor {
     private boolean isCheckScheduled;
     private long longWaitEndNanos;
 
-    PathMonitor(EventLoop loop, MapHistory history, RequestBudget pingBudget, LongSupplier congestionDelayNanos) {
+    PathMonitor(
+            EventLoop loop,
+            MapHistory history,
+            RequestBudget pingBudget,
+            LongSupplier congestionDelayNanos,
+            LinkWindow linkWindow) {
+        this.linkWindow = linkWindow;
         this.congestionDelayNanos = congestionDelayNanos;
         this.loop = loop;
         this.history = history;
@@ -49,10 +56,10 @@ final class PathMonitor {
 
     /**
      * Whether a path is tested although its requests are acknowledged, since a proxy may acknowledge what it cannot deliver. That is only
-     * worth the pings while a caller waits.
+     * worth the pings while a caller waits. On a congested link it is the response that is lost.
      */
     boolean isDeliveryDoubtful(long silenceNanos) {
-        return silenceNanos >= LONG_WAIT_NANOS && loop.readNanos() - longWaitEndNanos < 0;
+        return linkWindow.isCongested() || (silenceNanos >= LONG_WAIT_NANOS && loop.readNanos() - longWaitEndNanos < 0);
     }
 
     /** Returns whether a path may send a ping or search for a relay. In an overload, every path looks silent. */

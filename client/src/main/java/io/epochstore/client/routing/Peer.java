@@ -92,7 +92,7 @@ public final class Peer {
         path = new PeerPath(router.getPathMonitor(), router.getConnectionPacer(), loop, transport, nodeId, endpoint);
         this.nodeId = nodeId;
         this.endpoint = endpoint;
-        thirdCopies = new ThirdCopyFilter(loop, router.getWriteLatency());
+        thirdCopies = new ThirdCopyFilter(loop, router.getWriteLatency(), router.getLinkWindow());
         slowUploadsEndNanos = loop.readNanos();
         uploadSlots = new TransferSlots(loop, UPLOAD_SLOT_COUNT);
         for (TrafficClass trafficClass : TrafficClass.values()) {
@@ -254,6 +254,7 @@ public final class Peer {
             markImpaired();
         }
         if (isImpaired
+                && !router.getLinkWindow().isCongested()
                 && latencyNanos
                         > LATE_READ_HEDGE_DELAYS * router.getHedgePolicy().getDelayNanos()) {
             deferProbe();
@@ -304,8 +305,9 @@ public final class Peer {
     private void probeIfDue() {
         long startNanos = loop.readNanos();
         long deferralNanos = router.getStartedOperationCount() < nextProbeOperationCount ? MAX_PROBE_DEFERRAL_NANOS : 0;
-        // A probe would only queue behind a pending read.
-        if (isProbePending || pendingReadCount > 0 || startNanos - nextProbeNanos < deferralNanos) {
+        // A probe would only queue behind a pending read, unless the link has lost that.
+        boolean isReadQueued = pendingReadCount > 0 && !router.getLinkWindow().isCongested();
+        if (isProbePending || isReadQueued || startNanos - nextProbeNanos < deferralNanos) {
             return;
         }
         isProbePending = true;

@@ -75,7 +75,8 @@ public final class Router {
         hedgePolicy = new HedgePolicy(loop);
         linkWindow = new LinkWindow(loop);
         duplicateReads = new DuplicateReadPolicy(loop, linkWindow);
-        pathMonitor = new PathMonitor(loop, history, createControlBudget(), duplicateReads::getCongestionDelayNanos);
+        pathMonitor = new PathMonitor(
+                loop, history, createControlBudget(), duplicateReads::getCongestionDelayNanos, linkWindow);
         connectionPacer = new ConnectionPacer(this, loop);
         retryBudget = new RequestBudget(
                 loop, this::getStartedOperationCount, MAX_RETRY_BURST, RETRIES_PER_SECOND, RETRIES_PER_OPERATION);

@@ -16,13 +16,15 @@ public final class ThirdCopyFilter {
 
     private final EventLoop loop;
     private final WriteLatency writeLatency;
+    private final LinkWindow linkWindow;
     private long overloadEndNanos;
     private int skipCount;
 
     /** A node refuses writes in order to keep serving reads, so a prompt read then proves nothing. */
     private boolean hasRefusedWrite;
 
-    ThirdCopyFilter(EventLoop loop, WriteLatency writeLatency) {
+    ThirdCopyFilter(EventLoop loop, WriteLatency writeLatency, LinkWindow linkWindow) {
+        this.linkWindow = linkWindow;
         this.loop = loop;
         this.writeLatency = writeLatency;
         overloadEndNanos = loop.readNanos();
@@ -30,7 +32,7 @@ public final class ThirdCopyFilter {
 
     /** Whether the node has lately been late, and not prompt since. */
     public boolean isOverloaded() {
-        return loop.readNanos() - overloadEndNanos < 0;
+        return loop.readNanos() - overloadEndNanos < 0 && !linkWindow.isCongested();
     }
 
     /** Returns whether to skip this copy for an overloaded node. */
@@ -63,6 +65,9 @@ public final class ThirdCopyFilter {
     }
 
     private void markOverloaded() {
+        if (linkWindow.isCongested()) {
+            return;
+        }
         if (!isOverloaded()) {
             skipCount = 0;
         }
