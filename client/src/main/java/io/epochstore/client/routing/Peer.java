@@ -51,6 +51,9 @@ public final class Peer {
     /** After this time a probe is due however few operations the client has started. It keeps the connection open. */
     private static final long MAX_PROBE_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
+    /** Replaces that time while {@link Router#hasManyImpairedPeers}. */
+    private static final long MAX_COMMON_DEFERRAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
     /** A read that takes this many hedge delays counts as a failed probe. */
     private static final int LATE_READ_HEDGE_DELAYS = 2;
 
@@ -208,6 +211,10 @@ public final class Peer {
         return nodeId != SEED_ID && router.isSuspected(nodeId);
     }
 
+    boolean isImpaired() {
+        return isImpaired;
+    }
+
     /** Whether the node is working, however slowly, as opposed to stopped or unreachable. */
     public boolean hasAnsweredRecently() {
         return hasAnswered && loop.readNanos() - lastAnswerNanos < RECENT_ANSWER_NANOS;
@@ -254,7 +261,7 @@ public final class Peer {
             markImpaired();
         }
         if (isImpaired
-                && !router.getLinkWindow().isCongested()
+                && !router.hasManyImpairedPeers()
                 && latencyNanos
                         > LATE_READ_HEDGE_DELAYS * router.getHedgePolicy().getDelayNanos()) {
             deferProbe();
@@ -295,6 +302,7 @@ public final class Peer {
     public void markImpaired() {
         if (!isImpaired) {
             isImpaired = true;
+            router.impairedPeerCount += nodeId == SEED_ID ? 0 : 1;
             probeIntervalNanos = MIN_PROBE_INTERVAL_NANOS;
             nextProbeNanos = loop.readNanos();
             operationsPerProbe = 1;
@@ -304,9 +312,10 @@ public final class Peer {
 
     private void probeIfDue() {
         long startNanos = loop.readNanos();
-        long deferralNanos = router.getStartedOperationCount() < nextProbeOperationCount ? MAX_PROBE_DEFERRAL_NANOS : 0;
-        // A probe would only queue behind a pending read, unless the link has lost that.
-        boolean isReadQueued = pendingReadCount > 0 && !router.getLinkWindow().isCongested();
+        long maxDeferralNanos = router.hasManyImpairedPeers() ? MAX_COMMON_DEFERRAL_NANOS : MAX_PROBE_DEFERRAL_NANOS;
+        long deferralNanos = router.getStartedOperationCount() < nextProbeOperationCount ? maxDeferralNanos : 0;
+        // A probe would only queue behind a pending read.
+        boolean isReadQueued = pendingReadCount > 0 && !router.hasManyImpairedPeers();
         if (isProbePending || isReadQueued || startNanos - nextProbeNanos < deferralNanos) {
             return;
         }
@@ -318,6 +327,7 @@ public final class Peer {
             observeQuery(response, nowNanos - startNanos);
             if (response instanceof Pong && isPrompt) {
                 isImpaired = false;
+                router.impairedPeerCount -= nodeId == SEED_ID ? 0 : 1;
                 meanLatencyNanos = 0;
             } else {
                 nextProbeNanos = nowNanos + probeIntervalNanos;

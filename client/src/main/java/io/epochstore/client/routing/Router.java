@@ -31,6 +31,9 @@ public final class Router {
     private static final double CONTROL_REQUESTS_PER_SECOND = 2;
     private static final double CONTROL_REQUESTS_PER_OPERATION = 0.02;
 
+    /** Counted again with each map, which may drop peers. */
+    int impairedPeerCount;
+
     private final EventLoop loop;
     private final Transport transport;
     private final @Nullable String localNodeName;
@@ -215,6 +218,14 @@ public final class Router {
         return startedOperationCount;
     }
 
+    /**
+     * Whether over a quarter of the nodes look slow. Reads then have few others to go to, and the cause is probably this client's link,
+     * so the probes are not spared. See {@code journal/slow-nodes.md}.
+     */
+    boolean hasManyImpairedPeers() {
+        return 4 * impairedPeerCount > getNodeCount();
+    }
+
     int getNodeCount() {
         ClusterMap map = history.findMap();
         return map == null ? seeds.size() : map.nodes().size();
@@ -266,6 +277,8 @@ public final class Router {
         ClusterMap map = Objects.requireNonNull(history.findMap());
         routes = new Route[0];
         peersById.keySet().removeIf(nodeId -> map.findNode(nodeId) == null);
+        impairedPeerCount =
+                (int) peersById.values().stream().filter(Peer::isImpaired).count();
         if (!hasLocalNode()) {
             verifier.recordMap(map);
         }
