@@ -92,6 +92,23 @@ All processes shared 7 CPUs of a machine with a load average near 100, with data
 In the first pair, the new build lacked the node's refusal, and the old one shared its CPUs with a simulator. One earlier run of the old build is omitted, since its generator fell 5 s behind.
 Of two runs of the new build without a slowdown, one also fell 5 s behind and failed 16,638 operations, probably from the machine's other load. The other failed none, and skipped 412 third copies of about 30,000.
 
+## The cost on a congested link
+
+These measures made `reads-fail-briefly-after-surge` fail. Each figure is one run's failed GETs, with 8 to 16 runs side by side.
+
+| Client | Failed GETs |
+|---|---|
+| Before [the fix of the link's window](bugs/slow-machines-throttle-reads.md) and these measures | 0; 0; 0; 0 |
+| With that fix | 0; 1; 1; 2 |
+| Also with these measures | 2; 2; 4; 20 |
+| ... which blame no node while the link is congested | 0; 4; 5; 5; 6; 9; 10; 12 |
+| The old window, path pings and third copies, with only the fewer probes | 1; 5; 5; 9 |
+| The old window, probes and third copies, with only the fewer path pings | 0; 0; 0; 0 |
+| The new window, with none of these measures | 0; 0; 0; 2 |
+| **Everything, but probes are spared only while at most a quarter of the nodes are impaired** | 0; 0; 0; 0; 1; 1; 3; 4 |
+
+So the fewer probes were the main cause: after the surge all nodes stayed impaired. The remainder is open. The runs on real slow processes above, with a third of the nodes slow, predate that limit.
+
 ## Left
 
 - **The p99 target is not shown.** The simulated PUT p99 settles at 1.7 to 2.0 times the healthy one, after 2.7 to 3.6 times in the first 10 s. On real processes it was over 10 times. Nothing has run on separate machines.

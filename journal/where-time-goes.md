@@ -99,3 +99,20 @@ A tenth of the load costs four fifths of the CPU time, so the cost is for each w
 
 The events now end in time, but the median run's tail is longer than 0.3.0's. The causes were not separated. The higher repair floor was calculated to end the drain after 30 s, and did not.
 [small-request-costs](small-request-costs.md) has the profile and what stands in the way: the loops take 10 cores at any rate from 225,000, the compilers up to 2.5, and the ledger's members up to 1.8 where they took 0.8.
+
+## One machine, after the second work on speed
+
+The same method at 450,000 ops/s in memory, alternating release 0.3.0 and commit `e0e9ca83`, on a busier host. No run met the latency limits, and none had a wrong answer or lost a blob.
+
+| | 0.3.0 | `e0e9ca83` |
+|---|---|---|
+| Correct runs | 0 of 3: a retire was unfinished, and the first also shed 103,933 operations | 3 of 3 |
+| Worst window's GET p99 in ms | 73.7, 43.8, 37.4 | **61.2, 88.6, 72.2** |
+| PUT p99 | 98.3, 63.5, 62.0 | **131, 203, 154** |
+| Slowest operation in ms | 516, 393, 367 | **1,106, 1,081, 1,057** |
+| First window's GET p99 | 17, 11, 12 | 9, 7, 7 |
+| Drain in s | 66.8, 63.0, 63.8 | 54.4, 54.1, 53.1 |
+| Retire of the dead node in s | 47.8, 44.0, 44.3 | 24.4, 23.1, 14.9 |
+
+Quiet seconds and the operations are faster, but **the events' tail has regressed**, and one operation exceeds the limit of 1 s in every run. The worst window is always that of the maintenance. The causes were not separated. The suspects for the tail are the
+end of [eager compilation](compilation-policy.md) and the faster fills, and for the slowest operation a request for a map that a node holds for up to 1 s ([misses-during-epochs](misses-during-epochs.md)).
