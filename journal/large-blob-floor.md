@@ -108,3 +108,18 @@ The host withheld CPU time in the Java client's runs.
 With the Java client, a GET cost 1,381; 1,621; 1,791 µs, and a PUT in the same cluster 12,380; 11,568; 12,703.
 
 A PUT of 100 KiB has not regressed: 4,421; 3,928; 4,616 µs, against 5,837; 6,121; 5,155 for 0.3.0 at the same time on other CPUs.
+
+## The comparison after these changes
+
+Commit `b4b37387`, with encryption on 4 server cores of an idle guest. Medians of three runs, in operations a second, with the servers' µs for each.
+
+| | 1 MiB GET | 1 MiB PUT | 4 KiB mix |
+|---|---|---|---|
+| Ceph | 2,000 (1,965) | 353 (10,286) | 15,245 (215) |
+| SeaweedFS | 2,426 (1,602) | 233 (16,800) | 16,258 (230) |
+| Java client | 2,992 (1,332) | 412 (9,496) | 139,165 (29) |
+| HTTPS at a replica | 3,108 (1,286) | 237 (16,218) | 28,794 (134) |
+| HTTPS at any node | 1,816 (2,195) | 255 (15,238) | 33,917 (117) |
+| gRPC | 1,503 (2,652) | 246 (15,812) | 61,878 (62) |
+
+No target is met. The native PUT's cost lies within the range of Ceph's runs, 9,200 to 10,571 µs.

@@ -93,7 +93,10 @@ public final class RecordCodecGenerator {
         }
         try {
             Class<?> prebuiltClass = Class.forName(type.getModule(), getClassName(type, version));
-            Class<?> codecClass = prebuiltClass != null ? prebuiltClass : defineHiddenClass(type, version);
+            // A record that was compiled again, earlier on the class path, may have other components than that class.
+            Class<?> codecClass = prebuiltClass != null && prebuiltClass.isNestmateOf(type)
+                    ? prebuiltClass
+                    : defineHiddenClass(type, version);
             return (Codec<?>) ScopedValue.where(COMPONENT_CODECS, componentCodecs)
                     .call(() -> codecClass.getConstructor().newInstance());
         } catch (ReflectiveOperationException e) {

@@ -15,6 +15,8 @@ public record NodeProfile(Endpoint endpoint, String httpUrl, String rack, String
     }
 
     public NodeProfile withLabels(NodeLabels labels) {
-        return new NodeProfile(endpoint, httpUrl, labels.rack(), labels.host(), capacityBytes);
+        return labels.equals(getLabels())
+                ? this
+                : new NodeProfile(endpoint, httpUrl, labels.rack(), labels.host(), capacityBytes);
     }
 }
