@@ -10,6 +10,7 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.epochstore.core.codec.RecordCodecGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArchitectureTest {
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
+            // The build puts a record's generated codecs beside it. No source refers to them.
+            .withImportOption(location -> !location.contains(RecordCodecGenerator.CLASS_NAME_INFIX))
             .importPackages("io.epochstore");
 
     /** The classes that connect protocol logic to real clocks, threads, sockets and files. */
