@@ -48,7 +48,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [versions](versions.md) | One version for all formats, a positional codec, and a commit by the operator | Protobuf; connections in the committed version; an automatic commit; a `CommitVersion` encoded in the new version |
 | [upgrade-floor](upgrade-floor.md) | A rolling upgrade starts from 0.3.0 at version 3, and older ledgers migrate after a full stop | Running beside 0.2.0; raising the stored formats' minimum; migrating by `CommitVersion`, to version 3, or while an old process runs |
-| [upgrade-check](upgrade-check.md) | The upgrade from 0.1.0, followed by the changelog alone | Keeping the old certificate's other hosts |
+| [upgrade-check](upgrade-check.md) | The upgrades from 0.1.0 and 0.3.0, followed by the manual alone | Keeping the old certificate's other hosts |
 
 ## Placement, repair and status
 
@@ -133,15 +133,17 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 |---|---|---|
 | [admission](admission.md) | Deadlines by the client's monotonic time, shedding by the loop's delay, and shares of the free memory | Wall-clock deadlines; shedding by age alone; FIFO for memory |
 | [overload](overload.md) | A congestion window for each node and class of request | Spaced ticks; fixed windows; one limit for a client; pausing a connection for slow writes |
-| [duplicates-under-load](duplicates-under-load.md) | Large gRPC existence checks take turns | Limiting only their size reads |
+| [duplicates-under-load](duplicates-under-load.md) | Large gRPC existence checks take turns, look up sizes in batches, and end with their calls | Limiting only their size reads |
 | [upload-flow-control](upload-flow-control.md) | Nodes grant upload windows | A congestion window for chunks; TCP back-pressure; shedding every standing queue |
 | [http-overload](http-overload.md) | Transfers never wait for memory, and large ones have their own loops | A fair queue for memory; a limit on requests in progress |
 | [surge](surge.md) | Reads yield to writes in the client, and the kernel drops excess connection attempts | Priority for writes; deferred registration of connections; a throttle from the first handshake |
 | [restart-overload](restart-overload.md) | Epochs are spaced by the writes' retry time | Accepting an older epoch if the set is unchanged; the map in the refusal; time slices for connections |
 | [bulk-transfers](bulk-transfers.md) | Uploads take turns on the disk, and bulk threads yield | `SCHED_IDLE` by default; pacing responses by the loop's delay |
 | [overload-scenarios](overload-scenarios.md) | How `bench overload` imitates thousands of clients | |
+| [churn-tail](churn-tail.md) | The tail of the events follows the host's spare CPU time; the defaults stay | Eager compilation; a rising floor for verification; a higher repair floor; later C2; other priorities of the compilers |
 | [where-time-goes](where-time-goes.md) | The main job's phases against their limits, on 240 machines and on one | |
 | [fleet-runs](fleet-runs.md) | What 240 machines and 1,000 nodes showed of release 0.4.0; fewer epochs in a large cluster | Clients that skip epochs; a higher `majority_probe_rate` |
+| [large-epochs](large-epochs.md) | A delta is validated without allocation, and unchanged assignments are not read | One map for all clients of a JVM; assignments that stay encoded |
 | [scale](scale.md) | What broke between 12 and 1,000 nodes | |
 
 ## CPU time and latency
@@ -168,7 +170,6 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost | |
 | [baseline](baseline.md) | The first correct runs | |
 | [past-figures](past-figures.md) | Figures that the manual no longer gives | |
-| [where-time-goes](where-time-goes.md) | Where the time goes on separate machines | |
 
 ## Processes and tools
 
@@ -190,6 +191,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [black-box-findings](black-box-findings.md) | Findings of the check that was written from the manual | |
 | [black-box-peak-runs](black-box-peak-runs.md) | That check near the peak rate | |
 | [final-check](final-check.md) | The independent checks of 0.2.0 | |
+| [recorded-check](recorded-check.md) | The independent check of 0.4.0, over all interfaces and with retention | Taking a blob in a node's files for a copy that it holds |
 | [manual-check](manual-check.md) | Running the manual's commands | |
-| [soak](soak.md) | Resources over an hour of churn | |
+| [soak](soak.md) | Resources over an hour of churn and expiry | |
 | [review](review.md) | Readings of the code, and what they changed | |

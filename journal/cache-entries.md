@@ -35,7 +35,7 @@ large value. A window of chunks was not built, since compilers' caches move many
 
 A drain of a node without blobs took 2 s, and the handoff of its 57,747 entries (2.7 GB) ended after 118 s. That gap is why reads ask former members.
 
-Gradle 9.3.1 got a hit over TLS with basic authentication, in a run by hand; it is not in the test suite. ccache 4.14 refuses `https://` unless a helper
+Gradle 9.3.1 got a hit over TLS with basic authentication, in a single run; it is not in the test suite. ccache 4.14 refuses `https://` unless a helper
 program is installed.
 
 ## What failed

@@ -23,7 +23,7 @@ A profile ends where C2 takes over, which in the training was after 5,000 calls.
 - **That threshold is 16,384 calls**, and 49,152 on members. A C2 compilation takes about 6 ms here. If it saves 100 to 400 ns a call, it pays back after 15,000 to 60,000.
   A path with 30 requests a second has tier 2 after 9 s, and C2 after 9 minutes.
 - **No uncommon traps.** C2 compiles the branches and types that it has not seen as ordinary calls. This needs [lambdas that are ordinary classes](build-time-classes.md). The load generator has the option too.
-- **No eager compilation.** It no longer lowered the drain's spike.
+- **No eager compilation.** It no longer lowered the drain's spike in the table below. In [the whole benchmark](churn-tail.md) it lowers that second, but not the worst window, and costs a restart 7 s.
 - **No machine code in the caches**, so that they fit every CPU model. A training takes 3 to 8 minutes on two cores, and can now be done once for a fleet.
 
 ## Each option alone

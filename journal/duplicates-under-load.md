@@ -46,3 +46,25 @@ A fifth of the rate on 4 nodes and 3 CPUs of a busy machine, one run each:
 of 61 to 199 ms instead of over 1,200. The other 11,090 failed in the two windows in which the patched node returned, and include what the generator shed. In the small cluster, the sampled timeouts of small calls were all at one node, as the patched one became ready.
 
 The cause is not isolated. One guess: starved large calls and checks fill the 128 streams of a connection to the cold node, and small calls wait in the client. Returning sizes with the check, which would save a read for each digest, is not built.
+
+## After the starvation was fixed
+
+That guess was not needed. The bulk threads [starved](bugs/small-grpc-calls-starve-large-calls.md), and with their guard only checks fail, also while the patched node returns. So a limit of 512 streams was not tried.
+
+A quarter of the rate, which is 5 checks a second, with TLS and in memory, on 4 server CPUs of a guest with other work on its other CPUs. One run each; failures include the warm-up.
+
+| Version | `verification_max_age` | Failed checks | Other failures | Timed checks that succeeded, of about 200 |
+|---|---|---|---|---|
+| Before, with the preload's ramp | 0 | 272 | 119 | 0 |
+| The guard | 0 | 274 | 0 | 0 |
+| Also sizes in batches | 0 | 256 | 0 | 0 |
+| **Also an end to cancelled checks** | 0 | 251 | 0 | 3 |
+| The guard | 14d | 207 | 0 | 65 |
+| **All three** | 14d | 124 | 0 | 117 |
+
+- **Sizes in batches.** `LocateBlobs` already returns sizes, so a check of over 256 saved blobs sends one for each node and 2,048 digests, instead of a read for each digest. What it omits is still read, as is everything below version 4.
+- **A cancelled check** starts no further slice. It had verified all its blobs for a client that had gone.
+
+Neither helps while every copy is read, and the last row does not separate them. The scheduler's counters show why: of the 4 cores, the replicas' loops take 0.9, the store's read threads 0.8, the request loops 0.6, the bulk loops 0.5 and the compilers 0.4 to 1.
+`perf` is flat, with 3.5% for the copy from the files at the top. A check also needs 20 rounds of 4 slices, so it misses 2.5 s once a round takes 125 ms, and the p50 of a PUT alone was 40 to 100 ms.
+Larger slices were not tried, since their size protects slow disks. **The workload still fails**, and `large-grpc-checks-miss-deadlines` reproduces that.

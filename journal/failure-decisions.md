@@ -50,3 +50,7 @@ The same exchange carries the elapsed parts of `repair_delay` and of each mainte
 In one `fleet-day` run on 8 shared cores, at a load average of about 300, a running node was `DOWN` for 2.7 s during the staggered restart, for its
 RPC port. The logs do not show the cause. By reading, one peer's report could decide a round in which the other requests timed out. A failed round now
 needs answers from most of the sample that the member is in contact with (`ReachabilityTest`). The run was not repeated after that change.
+
+`fleet-day` passed at `9703f58f` on 6 CPUs, in 694 s, with 68,102 blobs and no running node `DOWN`. Requests failed only in its two restarts of everything, which took 113 and 136 s.
+On 4 CPUs, at `c2e19a02`, it **had four violations** before it was stopped after 12 minutes, in its fifth step. 2 requests failed during the patches and 26 during the addition, which was not done after 120 s, and in
+which 7 running nodes became `DOWN`. Those steps took 253 and 203 s, against 76 and 62. The likely cause is that 37 JVMs saturated the CPUs; it was not profiled.

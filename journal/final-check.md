@@ -2,7 +2,7 @@
 
 ## Method
 
-Two checks were written from the brief, the user docs and the package alone. Each recorded what clients sent and received over the Java client, HTTP, gRPC, the build cache,
+Two checks were written from the requirements, the user docs and the package alone. Each recorded what clients sent and received over the Java client, HTTP, gRPC, the build cache,
 trees and the admin API, and tested the record against each promise. Their programs are not in this repository.
 
 | Code | Machines | Operations | Faults |

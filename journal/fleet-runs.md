@@ -88,8 +88,90 @@ Commit `06a1a327`, which has both changes above. One run of the unchanged `thous
 All but 3 failures were on 4 of the 32 generator machines, from 30 to 75 s. In those seconds other guests took 37 to 67% of their CPU time, 1 to 6% was idle, and their loops were up to 2.9 s late.
 25,900 were still reads that the client shed: the tunnel shares those CPUs, so it really queued and caused retransmissions, up to 20,000 in 5 s. The PUTs of the same clients, which have no such window, nearly all arrived in time.
 
-## What stands in the way
+## What stood in the way
 
 1. **The machines have no reserve.** The next runs need 4 cores for each storage node, and generator machines that are half idle.
 2. A client that is short of CPU time still sheds reads, if its network stack is short of it too.
 3. A PUT's wait for the majority is 3 to 8 round trips of the control.
+
+## The second series: the questions
+
+The fixes of the link window, the spacing of epochs, slow nodes and the retire's refusal were made on one machine, which cannot hold 2.6 million connections.
+
+1. With those fixes, and CPU time in reserve, do the unchanged `fleet.json` and its preload pass? If a restarted node lags again, what does the admin API show meanwhile?
+2. On that cluster, how do cold clients, a rack's loss and slow machines fare, and what are the medians of a GET, a PUT and a check at a quarter of the load?
+
+The workload fixes 260 storage machines. Each used 1.4 cores, so 3 cores are the fewest that leave half idle. The generators get 128 machines with 4 cores, where 94 were too few.
+
+## 240 machines with CPU time in reserve
+
+Commit `d51bed7c` with the fix `f1fe152a`, and TLS. The members had 6 cores. One run of each workload; no machine was replaced or left out. Other guests took a median 7% of a machine's CPU time, and up to 70% for seconds.
+`bench/scripts/judge-fleet` applied the rules for such runs: no generator machine was faulty, so every failure counts.
+
+### The unchanged `fleet.json` with 10,240 clients
+
+**No answer was wrong, none of 21.6 million blobs was lost, and every event ended as expected. But 2,942 of 135 million operations failed, and the worst windows are over the limit.** The preload of 10 million took about 90 s.
+
+| | With 2 cores | Now |
+|---|---|---|
+| Goodput | 96.6% | 99.998% |
+| Failed operations | 5.4 million | 2,942 GETs, which their clients shed |
+| GET p50; p99 in ms | 25; 1,548 | 3.3; 112. The control had about 2.4; 48 |
+| PUT | 59; 1,180 | 21; 132 |
+| Worst window's GET and PUT p99 | 2.8 and 2.9 s | **717 and 791 ms.** The control's was 98, so the limits are 147 and 196 |
+| Drain of 10 | Waited for the retire | Accepted after 1 s, done after 17 s |
+| Retire of the dead node | Refused for 247 s | 2.5 s, without a declared loss |
+| Add of 20 | Not done after 250 s | 31 s, for 570 MB each |
+| Retire of the 10 | | 19 s |
+| Maintenance of 12; resume | Refused for 129 s | Accepted after 1.6 s, and done after 32 s, so the schedule killed them before that; 13 s |
+| Epochs | 771 | 173 |
+| The nodes' cores | 123 | 110 to 159 |
+
+The changes and the larger machines were not separated. The restarted node did not lag this time, so that cause stays unknown.
+
+- All failures were on 4 generator machines, in three bursts of 1 to 7 s. Three of those machines were examined: other guests took 40 to 70% of their CPU time then, and under 10% was idle in most seconds. The same clients' PUTs all succeeded.
+- The three worst windows were those of [large epochs](large-epochs.md). The median window's p99 was 58 ms for GETs and 82 ms for PUTs.
+
+### `fleet-launch.json`
+
+On the same cluster, with 249 nodes. No answer was wrong, and none of 6.4 million blobs was lost. Of 66,169 failed operations, 61,115 were reads that clients shed, and 98% were on three generator machines that lost about 60% of their CPU time.
+
+| Seconds | Phase | Result | Target |
+|---|---|---|---|
+| 0 to 52 | 10,240 clients start within 10 s | **At least 99.9% goodput in each of the first 30 s.** 19,760 failed. 17.7 million requests of the run went through a relay | 95% within 30 s: met |
+| 52 to 105 | A rack of 21 is cut off, and loses power | At least 99.1% in each second. 35,575 failed, none after second 77. The GET p99 was 0.9 s when the substitutes were assigned | No failure: missed |
+| 105 to 135 | The rack restarts, and 9 busy processes run on a tenth of the 3-core machines | 10,104 failed by second 121, with a p99 of 2 s at the return. From second 118, the median second's p99 was 63 ms for GETs and 90 for PUTs, against 61 and 90 before | Not shown: the rack returned 33 s late, so the two overlap |
+| 140 to 190 | A quarter of the load | No failure. Medians: GET 2.2 ms, PUT 16.9, a check of 20 digests 10.5, the control 2.0 | A PUT within 3.5 GETs: **it is 7.5**. A check within 1.5 PUTs: met, at 0.6 |
+
+The PUT's ratio rose because the GET became twice as fast. A write still waits 12 to 17 ms for the majority, and 1.8 for the disk. At the full rate each node probed 4 members every 8.5 ms, and each member answered 24,000 probes a second with a loop that ran 43% of the time.
+The wait was 12 ms while no member lost over 13% of its CPU time, and 21 ms while three lost about a quarter. Half the spacing explains 4 ms of it, and the rest is the third answer of four. 3.5 GETs would leave 5.5 ms for both.
+That needs several times the probes, and members whose CPUs are their own. Neither was tried.
+
+## The third series: the question
+
+Every failure of that `fleet.json` was a read that a starved client shed, and its worst windows were those of large epochs. Both have changed since: [the link window](bugs/slow-machines-throttle-reads.md) keeps a late client's rate,
+and [an epoch](large-epochs.md) costs a third. The first was only simulated, since one machine has neither the tunnel nor 10,000 clients. Is `fleet.json` now correct, and within the latency limits?
+
+It needs the same machines, so that the code is the only difference. One more run fits the budget, so the 1,000 nodes are not repeated.
+
+### The result
+
+Commit `9703f58f`. **The run does not pass, and is not of the unchanged workload.** No answer was wrong, and none of the 12.1 million blobs that were read back was lost.
+
+The first attempt ended before its load: one generator machine reached no member for two minutes, and another ended its preload 8 s late, with a lead time of 3 minutes instead of 4. The second left those two out, and had a preload of 1 million beside
+the 9.9 million stored. The links of several machines were reported broken throughout. The budget ended 32 s after the load, when 5 machines were still reading their blobs back, so their results and the storage machines' samples are missing.
+
+| | The run before | This one, all 121 machines | Without the 2 faulty ones |
+|---|---|---|---|
+| Failed operations | 2,942 | 49,994 | **400**: 399 shed GETs and a late large PUT, on 4 machines that lost up to 37 to 59% of their CPU time |
+| Permitted failures | 0 | 87 | 85 |
+| GET p50; p99 in ms | 3.3; 112 | 4.7; 130 | 4.7; 109 |
+| The GET p99 in the windows of the drain, the maintenance and the resume | 381; 590; 717 | 467; 247; 401 | 250; 213; 330 |
+| Worst window's GET and PUT p99 | 717; 791 | 541; 573 | 348; 377 |
+| The limits, from the control | 147; 196 | | 219; 292 |
+
+So the worst window is 2.4 times the control's, where it was 7.3, although the hosts were noisier. With one run each on other hosts, neither change has a gain of its own here. The link window still sheds on starved machines.
+
+- **The add of 20 was unfinished after 100 s**, when the maintenance took one of its nodes, so that event did not end as expected. One added node was reported slow from before the load. That is the probable cause; its samples are missing.
+- The dead node's retire needed a declared loss, which the rules allow, since two partitions had no cover. Some partition had fewer than two live copies for 47 s, against 3 s before.
+- The ledger's failover raised the GET p99 to 264 ms, against 96 before. That was not examined.

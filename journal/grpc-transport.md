@@ -31,7 +31,7 @@ Netty's `DefaultHttp2FrameReader` and its HPACK classes parse and validate. The 
 | Errors | A malformed message fails its call. A violation of HTTP/2 closes the connection, which RFC 9113 permits for stream errors too: some versions of Netty's reader keep stale state after those |
 | Small compressed writes | Decoded in one step. A reserved decoder takes 512 KiB, so 256 of them would fill a request loop's budget |
 
-**Costs.** A protocol implementation to maintain. Small calls that saturate the CPUs now starve large ones, as over HTTP: a preload of 2,048 concurrent writes timed out on 3 busy CPUs, and now ramps up. An upload above 160 KiB waits one round trip for its window. A node encrypts gRPC content on `gateway-threads` loops, 1 by default, instead of on 2 bulk loops.
+**Costs.** A protocol implementation to maintain. Small calls that saturate the CPUs now starve large ones, as over HTTP: a preload of 2,048 concurrent writes timed out on 3 busy CPUs, until [a guard](bugs/small-grpc-calls-starve-large-calls.md) was added. An upload above 160 KiB waits one round trip for its window. A node encrypts gRPC content on `gateway-threads` loops, 1 by default, instead of on 2 bulk loops.
 
 ## Results
 

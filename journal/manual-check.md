@@ -86,3 +86,24 @@ cluster had private network, mount and PID namespaces. The names and constants i
 | `train` did not end within 112, 150 and 170 s at load averages of 60 to 130. It offers 3,300 operations a second for each visible CPU, up to 16, but got 1.4 cores. At about 20 it took 39 s on 4 CPUs | The page asks for idle CPUs. The load is unchanged |
 
 The manual lost a quarter of its words. Thresholds and formats that only a developer needs moved to the ends of their journal entries.
+
+## The check of release 0.4.0
+
+The commands ran at `d51bed7c`, on 5 CPUs of a busy machine. A script checked the links, and that the source has each name in the pages. The limits and timeouts were compared with the source's constants.
+
+| Pages | What ran | Result |
+|---|---|---|
+| README | The first screen, in a fresh clone | As documented |
+| HTTP API, admin API, build caches, monitoring | The examples, most errors, every token role on both ports, and the exported metrics against the page | As documented |
+| Command line, retention, mirror, trees, credentials | Every command's help; a mirror both ways, a sweep, a deletion, a purge, a patch, a dead node's replacement, and each rotation's commands | Three wrong texts (below) |
+| Java and Python clients, Git LFS, ccache, rclone | The pages' code, with TLS for the clients and rclone | As documented |
+| Runbooks, from the package | `train` (303 CPU s, and 170 s on 4 CPUs), a relabel, and a recovery from a member's directory | As documented, but the page gave 200 CPU s |
+
+Not run: the deployment with systemd, upgrades, Bazel, sccache, Gradle, the dashboard and all benchmarks.
+
+| Fault | Correction |
+|---|---|
+| The peer, overload and other figures were those of 0.2.0 and 0.1.0 | Replaced, or [moved here](past-figures.md#the-manual-of-release-030) |
+| The error for `--seed` with an HTTP port referred to `node list`, whose table has no address | It names `--json` |
+| The help of `--host` promised that no machine gets two copies | That needs 3 hosts |
+| `poll_interval` accepts more than its "at most 5ms", and acts as 5 ms | The page says so |

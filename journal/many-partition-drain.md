@@ -34,3 +34,15 @@ Half of the CPU time in the first 4 s is the compilers', and an eighth is map ad
 
 On 8 vCPUs with no other work, the same test later took 8.0 s with a profiler, and then 7.5, 7.1 and 12.7 s, with no change aimed at it. The last run was in
 the slow period of many-large-blobs.md. A third of the CPU time was the compilers', and following the map took 19% of the nodes'.
+
+## Epochs that left no time to sync
+
+With the work of release 0.4.0, the test took 77 and 83 s alone on an Intel Xeon guest, where its servers have 3 CPUs, and failed beside other tests. On 10 CPUs the same drain took 19 s. There, 38% of a busy node's samples followed the map,
+23% built heartbeats and 18% assigned slots. Each of those visits all of the node's partitions or slots. The leader committed reports every 500 ms, so a slower node synced less in each epoch, and needed more epochs.
+
+| Change, one run each | Duration (s) | Slowest PUT (s) |
+|---|---|---|
+| **Batches of reports are 80 µs apart for each partition of a node**, here 2.6 s | 20.4 | 1.1 |
+| Also, a finished partition enqueues only the slots' new holders. Not kept | 21.5 | 1.0 |
+
+That pause exceeds the usual 500 ms from 6,250 partitions a node. The cost of an epoch is unchanged: visiting only the changed partitions would remove it, and was not built.

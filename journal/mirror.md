@@ -59,7 +59,7 @@ The wrong guess behind the last three was that the carrier threads, which the JD
 On 3 CPUs, the check of each batch held up new copies for 20 to 60 ms, about 7% of a run. It now overlaps the previous batch; that gain was not timed by itself. A first page of 2,048 blobs started the copies 0.4 s sooner there,
 but the runs took 5.7, 5.4 and 5.1 s against 7.3, 5.2 and 4.5 s, so the page keeps its size.
 
-With both changes, during a drain and a crash, three alternating runs reached 93, 89 and 90% ([figures](../docs/mirror.md#speed)). That machine's `get --tree` was slower than the first one's, and the old code was not run on it.
+With both changes, during a drain and a crash, three alternating runs reached 93, 89 and 90% ([figures](../docs/performance.md#trees-and-mirrors)). That machine's `get --tree` was slower than the first one's, and the old code was not run on it.
 
 A C program wrote 20,480 files of 10 kB on 3 CPUs, to a disk that other work shared:
 

@@ -5,7 +5,7 @@
 With TLS, a 1 MiB PUT cost the servers 13 ms of CPU time with the Java client and 18 ms over HTTPS, on a Zen 5 guest where SeaweedFS needed 7.9. It was hashed four times. On each replica a socket thread
 decrypted it in 64 buffers, the loop joined them, a worker hashed them, and the commit thread computed the tag and the checksum and copied them. The targets were half of the peer's cost natively, and 77% over HTTPS.
 
-All figures below are from Zen 3 guests, where SeaweedFS needed 17 ms in another session. The load is `bench micro put --tls --size 1MiB --concurrency 32` with 6 nodes and 3 members on 4 CPUs, in runs of 700 PUTs.
+All figures below are from Zen 3 guests, where SeaweedFS needed 17 ms in another run. The load is `bench micro put --tls --size 1MiB --concurrency 32` with 6 nodes and 3 members on 4 CPUs, in runs of 700 PUTs.
 "Locally" means 3 nodes on 3 CPUs of a machine at a load average of 50 to 130, where only the shares of a profile count.
 
 ## Roofline

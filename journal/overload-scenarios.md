@@ -25,7 +25,7 @@ ran on the same guest, so only large differences count.
 | ... small PUT p99 (ms) | 516 | 315; 158; 387 | 627 | 64; 54; 32 |
 | Largest resident set of a node (MiB) | 966 | 736 | 1,461 | 773 |
 
-Most targets are still [missed](../docs/performance.md#overload). Other runs of `31ebf01`:
+Most targets are still [missed](past-figures.md#the-manual-of-release-030). Other runs of `31ebf01`:
 
 - `slow` first ran on a guest whose baseline p99 was 8 to 10 ms natively and over 50 ms with HTTPS, for a reason that was not found.
   The slow clients saturated its CPUs. The native GET p99 was 50, 169 and 58 ms. One HTTPS run passed, and in the other 24,257 small requests failed.

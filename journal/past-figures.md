@@ -291,3 +291,103 @@ are `epochstore put` on the busy guest, behind `tc tbf` in a network namespace. 
 | Memory | 450,000 | 20.5; 12.8; 10.2 | 32.5; 26.1; 19.2 | 150; 115; 123 | 32 | 1.1; 0.1; 0.4 |
 | Memory, with TLS | 450,000 | 23.8; 13.1; 17.0 | 38.7; 21.5; 35.1 | 112; 106; 104 | 34 | 0.4; 0; 0 |
 | One disk for all nodes | 225,000 | 5.4; 15.9; 5.5 | 340; 2,687; 49 | 412; 4,014; 94 | 53 | 0.1; 0; 0 |
+
+## Release 0.3.0 against the peers, with encryption
+
+The method of [large-blob-floor](large-blob-floor.md#the-comparison-after-these-changes), on another guest. Operations a second in three runs. SeaweedFS's PUTs were twice as fast there.
+
+| Store | 1 MiB GET | 1 MiB PUT | 4 KiB mix |
+|---|---|---|---|
+| Ceph | 2,099; 2,304; 2,153 | 353; 312; 332 | 13,066; 10,584; 11,742 |
+| SeaweedFS | 2,482; 2,538; 2,362 | 486; 507; 349 | 13,652; 11,564; 12,292 |
+| Java client | 4,128; 4,180; 3,697 | 266; 296; 287 | 141,789; 127,224; 124,860 |
+
+## The manual of release 0.3.0
+
+These figures are of release 0.2.0, unless marked otherwise. About 100 GB were first written to `/dev/shm` and deleted, since a guest's first use of a page costs 12 µs.
+
+### Against Ceph and SeaweedFS
+
+The stores ran on one guest, one after the other. Each had 6 nodes, 3 copies and 4 CPUs, with its control processes, and its load generator had the other 28,
+so the servers are the limit. Each cell has three consecutive runs of up to 3 s, in a closed loop, and no run had an error. Reads are Zipf 0.99
+over 30,000 or 500 cached blobs, and every byte is compared. The mix is 1 PUT to 8 GETs. The peers ran without TLS.
+
+- **Epochstore:** with `poll_interval=1ms`, and without `-XX:+AOTCompileEagerly`, OpenSSL's hash, and the larger TLS buffers that save about a tenth of a 1 MiB GET. Concurrent reads of one hot digest by one client instance share a request.
+- **Ceph 16:** BlueStore OSDs on preallocated files, 128 placement groups, librados. It syncs every copy.
+- **SeaweedFS 4:** replication `002`, batched assigns, `fsync=true`. It syncs only one of the three copies.
+
+The peers' generator is a separate Go program that is not in this repository. It had 64 large reads, 32 large writes or 256 small operations in progress.
+With 1,024 small ones, Ceph made 18,100 a second and SeaweedFS 19,400, in one run each. The other concurrencies that were tried gained nothing.
+
+```sh
+micro="bin/epochstore bench micro --server-cpus 0-3 --duration 3"    # add --tls, or --protocol http or http-replica
+$micro mix --concurrency 1024 --preload 30000 --warmup 20
+$micro get --size 1MiB --concurrency 64 --warmup 15
+$micro put --size 1MiB --concurrency 32 --preload 10 --warmup 4 --max-write 700MiB --idle 6 --runs 6
+```
+
+| Load | Store | Operations/s | Server CPU, median (µs/op) |
+|---|---|---|---|
+| 4 KiB mix | Epochstore, Java client | 190,200; 187,800; 212,700 | 21 |
+| | The same with TLS | 157,900; 159,600; 132,200 | 25 |
+| | Epochstore, HTTP | 44,400; 47,400; 44,100 | 89 |
+| | Ceph | 14,900; 15,900; 16,900 | 202 |
+| | SeaweedFS | 17,300; 19,300; 18,600 | 202 |
+| 1 MiB GET | Epochstore, Java client | 10,360; 10,660; 10,760 | 372 |
+| | The same with TLS | 3,360; 3,830; 4,120 | 1,045 |
+| | Epochstore, HTTP at any node | 8,430; 7,700; 8,900 | 472 |
+| | Epochstore, HTTP at a replica | 10,840; 11,490; 11,960 | 347 |
+| | Ceph | 6,240; 6,290; 6,220 | 621 |
+| | SeaweedFS | 6,460; 6,890; 6,610 | 581 |
+| 1 MiB PUT | Epochstore, Java client | 277; 314; 396 | 12,400 |
+| | Its next three runs | 461; 408; 498 | 8,400 |
+| | Ceph | 514; 512; 492 | 6,900 |
+| | SeaweedFS | 607; 612; 635 | 6,400 |
+
+- **Both peers are faster at 1 MiB PUTs.** Hashing, checksums, copies and the kernel [take 5.1 ms](large-blobs.md#the-profile-of-a-1-mib-put) for three copies,
+  and a new node's compiler is still busy after thousands of PUTs. With the default JVM options, a PUT costs 21 to 33 ms in the first half minute on these 4 CPUs.
+- With TLS a node cannot use `sendfile`, so it copies and encrypts each byte.
+- HTTP reads of these hot blobs come from each node's cache. Uniform reads [cost about half as much again](http-large-reads.md#1-mib-get).
+- The Java client needs 1.4 ms of CPU time for a 1 MiB GET, of which about half is SHA-256. Ceph's needs 1.1 ms and SeaweedFS's 0.55, without a hash.
+
+### Overload
+
+A cluster keeps serving in each [overload scenario](../docs/benchmark.md#overload-scenarios). Three nodes and a ledger member shared 4 CPUs and one disk, with TLS. No answer was
+wrong, no blob was lost, and no node's resident set exceeded 845 MiB.
+
+```sh
+bin/epochstore bench overload --base-port 10000    # slow and bulk ran with --warmup 15
+```
+
+| Load | Figure | Java client | HTTPS |
+|---|---|---|---|
+| Three times the peak rate | Peak, in thousands of ops/s | 260; 278; 256 | 56; 52; 46 |
+| | Goodput, % of the peak | 89; 79; 88 | 69; 74; 79 |
+| | Latency is normal 2 s later | In all runs | In all runs |
+| A node with 10,000 clients restarts | Seconds until all are served | 7.1 | 7.0 |
+| 1,000 uploads of 6 MiB, all saved | % of the best rate | 105; 62 | 53; 87 |
+| Small requests alone | GET p99 (ms) | 0.6; 0.7; 0.7 | 1.5; 1.4; 1.1 |
+| | PUT p99 | 2.0; 2.1; 2.8 | 2.9; 2.8; 2.7 |
+| Beside 1,000 slow clients | GET and PUT p99 | 1.5 and 3.1 | 1.7 and 3.4 |
+| Beside downloads at full speed | GET p99 | 1.2; 1.1; 1.2 | 3.0; 2.8; 2.8 |
+| | PUT p99 | 3.4; 3.0; 3.1 | 5.4; 5.7; 5.3 |
+| Beside uploads at full speed | GET p99 | 1.4; 1.2; 1.5 | 3.8; 2.5; 2.8 |
+| | PUT p99 | 13; 29; 17 | 6.5; 16; 16 |
+
+In an HTTPS surge, handshakes and recompilation take about a seventh of the CPU time. Beside uploads, a small PUT waits for the disk; in memory its p99 is 2 ms.
+These servers share one scheduling group, in which thread priorities apply across nodes. The deployed units' slice should do the same, which is not measured.
+
+### Other operations
+
+A row marked 0.1.0 was last measured with that release. [The section above](#removed-when-the-manual-was-shortened) has the full commands and tables.
+
+| Operation | Result | Command |
+|---|---|---|
+| One 1 GiB stream in memory, up; down | 940, 947, 756; 1,303, 1,358, 1,263 MB/s. One core hashes 1,720 | `bench micro stream` |
+| `large.json` with TLS, in memory | Passes with the Java client. Over HTTPS it is correct, but the GET p99 exceeds its limit while nodes are added | `bench workloads/large.json --tls` |
+| A tree of 20,000 files and 1 GiB, put; get | 4.3, 5.6, 7.9; 1.9, 1.7, 1.8 s | `bin/bench-tree` |
+| Existence checks without verification, in batches of 1,000 (0.1.0) | 6.4 million digests/s on 12 cores | `bench micro exists` |
+| Drain; repair of an idle cluster (0.1.0) | 102%; 64 to 99% of the disk's copy rate, with no byte moved twice | `bench micro drain repair` |
+| Uncached 4 KiB GET (0.1.0) | 78,000/s, with at most one device read each | `bench micro get` in a memory cgroup |
+| Command line, 4 KiB; 1 GiB, on 6 busy CPUs (0.1.0) | Put 0.8; 5.6 s. Get 0.9; 2.9 s. A put reads its file twice, since the digest decides where it goes | `put`, `get` |
+| Write forwarding (0.1.0) | 2.3 times as fast over 1 Gbit/s, for 45% more server CPU on small blobs | `put --forward` |

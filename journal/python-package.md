@@ -65,6 +65,6 @@ Seconds without faults, TLS, ext4, 32 vCPUs of an AMD EPYC. The last row is from
 | Cancellation | The end of the worker's socket, by `shutdown` or by the parent's death | A pipe: a forked copy keeps it open, and a write can raise SIGPIPE in a host that does not ignore it |
 | A worker that is killed | `ChildProcessError`; a repeat resumes | Repeating its share would leave its temporary files behind a call that succeeds |
 
-During a drain and a crash, three restores took 0.61, 0.70 and 0.56 times the command line's time, and one publish 0.72 times ([figures](../docs/python.md#speed)).
+During a drain and a crash, three restores took 0.61, 0.70 and 0.56 times the command line's time, and one publish 0.72 times ([figures](../docs/performance.md#trees-and-mirrors)).
 
 What remains serial is the parent's work: reading or scanning the tree, planning, the existence check and the workers' start. The tests imitate a host application; no real one was tried.

@@ -107,7 +107,7 @@ These measures made `reads-fail-briefly-after-surge` fail. Each figure is one ru
 | The new window, with none of these measures | 0; 0; 0; 2 |
 | **Everything, but probes are spared only while at most a quarter of the nodes are impaired** | 0; 0; 0; 0; 1; 1; 3; 4 |
 
-So the fewer probes were the main cause: after the surge all nodes stayed impaired. The remainder is open. The runs on real slow processes above, with a third of the nodes slow, predate that limit.
+So the fewer probes were the main cause: after the surge all nodes stayed impaired. The remainder was [a window that closed too late](bugs/reads-fail-briefly-after-surge.md#the-regression-of-040). The runs on real slow processes above, with a third of the nodes slow, predate that limit.
 
 ## Left
 

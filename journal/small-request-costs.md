@@ -127,7 +127,7 @@ The whole benchmark on an idle 32-core guest, with those changes and the compila
 The loops' wait and the ledger's time are a quarter lower, but **the worst windows are no better than before**, within the spread of single runs on different guests.
 
 Two later runs at 225,000 ops/s were on a busy host. With the defaults, the worst window had 14.5; 39.9 ms. With `poll_interval=1ms`, the loops took 8.0 cores instead of 9.0, but the host withheld more CPU time, so its 25; 48 ms decide nothing.
-**The slowest operation of each took just over 1 s**, which is a limit too, against 140 ms in the table's run. That suggests a timeout; the cause was not found.
+**The slowest operation of each took just over 1 s**, which is a limit too, against 140 ms in the table's run. The cause was [found later](bugs/skipped-copy-delays-write-for-a-second.md).
 
 ## What stands in the way
 

@@ -151,3 +151,36 @@ The tests are `ReclamationTest.mergesSmallSegmentsAndKeepsLogPositions` and `Loc
 
 It ran that change on 9 CPUs that other work saturated, with 0.79 million operations in 30 rounds, none wrong or failed. The nodes had at most 186 descriptors,
 with level medians, and the surplus copies were at most 5.3%.
+
+## Expiry
+
+`ExpiringLoad` adds 40 blobs a second in a namespace with a retention of 60 s. One virtual thread follows each blob: it reads it at once and 57 s after its last renewal, and
+expects a check to miss it after 105 s. The expected answers come from the test's clock, and not from the ledger's cutoffs, so a cutoff that rises early is found too.
+With the namespace's retention changed to 45 s, the soak failed in its second round, with 1,035 wrong answers; with 600 s, in its third, with 1,139.
+
+No limit of an existing gauge changed. The new gauge of the index was not tried against a real leak. The first version had two clients of its own, and the nodes had up to
+194 descriptors against the limit of 200; it now shares the permanent load's clients. 102 of those descriptors are jars of the test's class path.
+
+A first run of 20 minutes, on 4 CPUs that another cluster saturated for its first 14, checked 45,894 expiries without a wrong answer or a failed operation. **It failed the growth of the surplus
+copies**, with medians of 0.2, 0.2 and 4.6% against an allowance of 1. At the end the nodes had exactly 3 copies of each blob.
+
+The first guess was that the epochs of expiry restart releases. By reading, only a new replica set does. A poll every 3 s, with 160,000 blobs, showed that each drain, maintenance and addition leaves
+surplus copies, which take 30 to 50 s to release. That fits the background verification's pace, which starts at 3 MiB/s on busy CPUs and rises while a backlog lasts. A round takes about a minute, so a
+sample finds whatever its last steps have left, and the gauge is noisier than its allowance. No run compared the surplus with and without expiry.
+
+## The hour at `9703f58f` failed four gauges
+
+It ran with expiry on 4 CPUs, which two other soaks shared for the first 5 minutes: 47 rounds, 4,634 epochs, 247,373 permanent blobs and 1,182,570 of their operations, the longest of 2.0 s. It checked
+141,644 expiries, 46,420 renewals and 726 listings. No answer was wrong and no operation failed. At the end the namespace was empty, and the nodes stored exactly 3 copies of each permanent blob.
+No sample exceeded its limit, but these gauges grew by more than their allowance:
+
+| Medians by third | Values | Allowance |
+|---|---|---|
+| Surplus copies, % | 0.6, 3.7, 6.5; at most 13.3, against a limit of 15 | 1 |
+| Resident memory of node 1, MiB | 355, 366, 375 | 8 |
+| Resident memory of node 3, MiB | 358, 363, 377 | 8 |
+| Threads of node 3 | 56, 53, 59 | 4 |
+
+The surplus is the backlog of paced releases. It grew with the data, was no longer cleared between the last rounds, and was gone within 2 minutes of the load's end. **The cause of the resident memory's rise is not known.**
+The live heap of node 1 was level, and the index's used pages stayed below 75 bytes a copy. The index's peak is a candidate, since those two nodes also had the most unreclaimed data. The thread count varied
+between samples by more than its allowance. The hour was not repeated, and no run without expiry was made at that commit.

@@ -44,3 +44,16 @@ the drain and the three protocols.
 A drain chooses among the nodes that respond. In the first seconds after the restart it gave 226 partitions two copies in one rack,
 probably because the other racks' nodes were still starting. `SHARED_RACK` reported this, and rebalancing had undone it 8 s later. A drained
 node keeps its data meanwhile. Waiting for a better rack would let one silent node block a drain.
+
+## From 0.3.0 to 0.4.0
+
+`rolling-upgrade` had four gaps. Its Java clients were restarted for each installation, so none was running at the commit. They read only the blob that they had just written. A client that had
+exited went unnoticed. And any transport error of the HTTP load was excused, also at a node that was not restarting. Now one client of each release runs throughout, on 8 threads, and reads all its
+blobs at the end. Each release also drains a node, and the old client receives the maps of an expiring namespace.
+
+| Run | Result |
+|---|---|
+| On 4 CPUs shared with the soak, at a load average of 80 to 100 | **Failed.** 7 operations timed out or were shed while the nodes were rolled back to 0.3.0, and a drain then took over 90 s. The overload is the likely cause; it was not profiled |
+| On those CPUs, nearly alone | No operation failed. An outer timeout of 1,000 s ended the last step, which read all blobs over new HTTPS connections. That step now reads 1,000 of each Java client's blobs, and all others |
+| `9703f58f`, `bin/reproduce upgrades` on 6 CPUs | Passed in 19 minutes. The old and the new client saved 21,200 and 21,240 blobs without an error. The directories and backups of 0.1.0, 0.2.0 and 0.3.0 opened whole |
+| `9703f58f`, the steps of docs/upgrades.md with the two release archives, 4 nodes and no TLS | Each archive was unpacked over the running installation. The upgrade, the rollback, the second upgrade and the commit lost none of 827 blobs, and failed no request of a client that skips stopped nodes |

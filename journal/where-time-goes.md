@@ -14,7 +14,7 @@ Both need the full size: 260 storage machines (20 are added during the run), 5 l
 Commit `8124a65c`, which has the data path of 0.3.0. TLS, 16,384 partitions and 10,176 separate clients, on shared AMD EPYC guests: 2 cores for storage, and 4 for a ledger
 member or two generators. One run, with the scripts of `bench/scripts`. Slow machines were left in.
 
-**No answer was wrong, and none of 7.8 million acknowledged blobs was lost. But goodput was 78%, and the run is not correct.** By the fleet rules it decides nothing about
+**No answer was wrong, and none of 7.8 million acknowledged blobs was lost. But goodput was 78%, and the run is not correct.** It decides nothing about
 failures or latency: 95 of the 96 generator machines were faulty, with a median 12% of their bare round trips over 1 s. An earlier run of 0.3.0 without events had served 98% at this
 rate, with 9 faulty machines. Here other guests took 17 to 19% of the CPU time, and the store's own retries filled the rest. The two causes were not separated.
 
@@ -114,5 +114,54 @@ The same method at 450,000 ops/s in memory, alternating release 0.3.0 and commit
 | Drain in s | 66.8, 63.0, 63.8 | 54.4, 54.1, 53.1 |
 | Retire of the dead node in s | 47.8, 44.0, 44.3 | 24.4, 23.1, 14.9 |
 
-Quiet seconds and the operations are faster, but **the events' tail has regressed**, and one operation exceeds the limit of 1 s in every run. The worst window is always that of the maintenance. The causes were not separated. The suspects for the tail are the
-end of [eager compilation](compilation-policy.md) and the faster fills, and for the slowest operation a request for a map that a node holds for up to 1 s ([misses-during-epochs](misses-during-epochs.md)).
+Quiet seconds and the operations are faster, but **the events' tail has regressed**, and one operation exceeds the limit of 1 s in every run. The worst window is always that of the maintenance. We suspected the
+end of [eager compilation](compilation-policy.md) and the faster fills, which [churn-tail](churn-tail.md) did not confirm. For the slowest operation we suspected a request for a map that a node holds for up to 1 s. **That was wrong**: it was
+[a skipped copy beside a dead member](bugs/skipped-copy-delays-write-for-a-second.md).
+
+Two single runs of `d51bed7c` followed. With the defaults, on a host that withheld CPU time, **16,696 operations failed**, and the p99 was 610 ms for GETs and 672 for PUTs. With eager compilation on a quiet host, the run was correct, with 36 and 56 ms.
+Its operations of 1.02 s were PUTs in seconds 16 to 19, 22 and 23.
+
+## One machine, release 0.4.0
+
+Commit `9703f58f` with TLS, default options and the servers on 16 cores of an idle 32-vCPU guest, without the sampler. The guest's memory was touched once before the first run. No run had a wrong or failed operation, or lost a blob,
+and **no run with events met the latency limits**. At 450,000 ops/s in memory, alternating with release 0.3.0:
+
+| | 0.3.0 | `9703f58f` |
+|---|---|---|
+| Correct runs | 1 of 3: twice a retire was unfinished | 3 of 3 |
+| Worst window's GET p99 in ms | 37.9, 25.3, 27.3 | **44.3, 40.4, 31.0** |
+| PUT p99 | 54.0, 48.6, 54.5 | **97.3, 80.9, 54.3** |
+| Slowest operation in ms | 369, 246, 254 | **1,008**, 272, 157 |
+| Drain in s | 63.4, 62.5, 62.3 | 50.3, 56.9, 33.8 |
+| Retire of the dead node in s | 44.5, 43.5, 42.9 | 21.5, 21.5, 13.2 |
+| Maintenance in s | 18.4, 17.1, 17.1 | 15.3, 15.6, 17.9 |
+| CPU seconds that the host withheld | 18, 1, 1 | 3, 1, 1 |
+
+**The tail is still longer than 0.3.0's**, in the median by half for GETs and for PUTs, while the operations end sooner. [churn-tail](churn-tail.md) has the attempts.
+
+The 1,008 ms is not the bug of the skipped copy. The second in which the ledger's leader is killed had a GET p99 of 643 ms, and a PUT p99 of 25. That fits misses that wait for the election, because the leader died with an entry that was
+appended but not applied ([misses-during-epochs](misses-during-epochs.md)); no trace confirms it. Two other runs had that pattern, with 872 and 725 ms. It is open, and has no test.
+
+On another such guest, from which the host withheld at most 2.4 CPU seconds a run, all runs were correct. The last two rows alternated.
+
+| Load | Worst window's GET p99 in ms | PUT p99 | Slowest | Drain in s | Maintenance in s |
+|---|---|---|---|---|---|
+| 135,000 ops/s on disk | 11.9, 11.6, 12.0 | 82, 54, **420** | 182, 169, 557 | 24, 23, 25 | 14, 15, 14 |
+| 315,000 in memory | 17.3, 13.6, 14.5 | 38.7, 31.7, 32.1 | 180, 725, 157 | 24, 24, 28 | 18, 14, 15 |
+| The same without events, which passes | 3.8, 3.6, 3.7 | 7.5, 7.6, 7.6 | 30, 20, 24 | | |
+
+So the churn penalty is 3.8 to 4.6 for GETs and 4.2 to 5.1 for PUTs, against a target of 1.5. On disk, the slowest PUTs are in seconds 22 to 29, while the dead node's partitions are repaired. No lower rate was tried.
+
+### Beside Ceph and SeaweedFS
+
+The same commit on a third idle guest, with [the method of the manual](../docs/performance.md#against-ceph-and-seaweedfs): operations a second in three runs, and the median CPU time of the servers for each in µs.
+All 12 starts of Epochstore succeeded. SeaweedFS leads every protocol in 1 MiB PUTs, and both peers lead gRPC and HTTPS at any node in 1 MiB GETs and PUTs.
+
+| Store | 4 KiB mix | 1 MiB GET | 1 MiB PUT |
+|---|---|---|---|
+| Epochstore, Java client | 134,077; 138,055; 132,386 (30) | 2,965; 3,040; 2,982 (1,334) | 337; 367; 391 (10,700) |
+| Epochstore, HTTPS at a replica | 29,014; 27,170; 28,635 (138) | 2,934; 3,392; 3,304 (1,206) | 259; 277; 291 (13,950) |
+| Epochstore, HTTPS at any node | 28,340; 29,158; 29,982 (136) | 1,686; 1,522; 1,787 (2,360) | 235; 234; 275 (16,517) |
+| Epochstore, gRPC | 51,545; 49,275; 55,617 (77) | 1,325; 1,253; 1,445 (3,006) | 218; 228; 193 (16,961) |
+| Ceph | 15,056; 12,682; 13,153 (245) | 1,879; 2,052; 2,191 (1,903) | 326; 338; 326 (11,157) |
+| SeaweedFS, which syncs one copy of three | 15,353; 15,830; 18,030 (240) | 2,240; 2,363; 2,325 (1,674) | 529; 484; 452 (8,071) |

@@ -27,7 +27,7 @@ file or of a link, an unwritable directory, a path above `PATH_MAX`, a missing b
 | A stopped job | Wait while its partial file grows, and 20 s otherwise | A timeout by size is hours for a large blob, or too short for a slow link |
 | The bound | A counter that only a scan lowers | Trimming at the end lets N jobs exceed the bound N times |
 
-Checked by hand: with a job stopped by SIGSTOP, another restored 100,000 files in 27 s, of which 20 were the wait. Four jobs with 160 MiB of trees and a bound of 20 MiB
+Checked outside the test suite: with a job stopped by SIGSTOP, another restored 100,000 files in 27 s, of which 20 were the wait. Four jobs with 160 MiB of trees and a bound of 20 MiB
 never showed more than 20,484 KiB in `du`. On XFS, four workspaces of one 300 MiB file took no more space than the first, and a write to one left the others intact. With the cache's file system full, the restore succeeded.
 
 ## Speed

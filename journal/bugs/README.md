@@ -110,6 +110,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [resume-overfills-former-holder](resume-overfills-former-holder.md)
 - [resume-overfills-smaller-disk](resume-overfills-smaller-disk.md)
 - [stale-node-list-selects-nodes](stale-node-list-selects-nodes.md)
+- [starved-node-blocks-maintenance](starved-node-blocks-maintenance.md)
 - [superseded-operation-reports-done](superseded-operation-reports-done.md)
 
 ## Failure detection
@@ -148,6 +149,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [full-member-never-exits](full-member-never-exits.md)
 - [history-reads-exhaust-heap](history-reads-exhaust-heap.md)
 - [leader-crash-during-member-change](leader-crash-during-member-change.md)
+- [former-leader-reverts-member-change](former-leader-reverts-member-change.md)
 - [ledger-fails-in-arabic-locale](ledger-fails-in-arabic-locale.md)
 - [ledger-refused-directory-exit-code](ledger-refused-directory-exit-code.md)
 - [machine-reboot-stops-three-machines](machine-reboot-stops-three-machines.md)
@@ -268,6 +270,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [read-retries-sustain-overload](read-retries-sustain-overload.md)
 - [reads-fail-after-surge](reads-fail-after-surge.md)
 - [reads-fail-briefly-after-surge](reads-fail-briefly-after-surge.md)
+- [skipped-copy-delays-write-for-a-second](skipped-copy-delays-write-for-a-second.md)
 - [slow-machines-throttle-reads](slow-machines-throttle-reads.md)
 - [reserved-hedge-lost-at-epoch-change](reserved-hedge-lost-at-epoch-change.md)
 - [restart-near-peak](restart-near-peak.md)
@@ -278,6 +281,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 ## HTTP, gRPC and Git LFS
 
 - [anonymous-bodies-block-admin-changes](anonymous-bodies-block-admin-changes.md)
+- [cancelled-grpc-calls-close-connection](cancelled-grpc-calls-close-connection.md)
 - [connections-exhaust-descriptors](connections-exhaust-descriptors.md)
 - [duplicate-upload-cannot-resume](duplicate-upload-cannot-resume.md)
 - [first-grpc-calls-refused](first-grpc-calls-refused.md)
@@ -292,6 +296,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [memory-wait-expires-grpc-upload](memory-wait-expires-grpc-upload.md)
 - [refused-grpc-calls-exhaust-heap](refused-grpc-calls-exhaust-heap.md)
 - [request-headers-exhaust-heap](request-headers-exhaust-heap.md)
+- [small-grpc-calls-starve-large-calls](small-grpc-calls-starve-large-calls.md)
 - [stalled-small-uploads-block-writes](stalled-small-uploads-block-writes.md)
 - [stalled-spool-hangs-downloads](stalled-spool-hangs-downloads.md)
 - [wiped-gateway-gets-no-map](wiped-gateway-gets-no-map.md)
@@ -349,6 +354,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [jvm-output-corrupts-get-stdout](jvm-output-corrupts-get-stdout.md)
 - [parallel-gets-delete-each-others-files](parallel-gets-delete-each-others-files.md)
 - [put-fails-on-100-mbit-link](put-fails-on-100-mbit-link.md)
+- [put-fails-under-overload](put-fails-under-overload.md)
 - [put-json-runs-out-of-memory](put-json-runs-out-of-memory.md)
 - [put-prints-wrong-names](put-prints-wrong-names.md)
 - [put-saves-other-content-than-its-input](put-saves-other-content-than-its-input.md)

@@ -39,3 +39,35 @@ and only the client's own retransmission shows that. Nothing on the nodes had to
 **Left.** Gateways have no such window, and neither have clients without epoll.
 
 **Tests.** `SaturatedLinkTest`, and `bin/reproduce reads-fail-briefly-after-surge`.
+
+## The regression of 0.4.0
+
+After [the stricter evidence](slow-machines-throttle-reads.md) and [the measures for slow nodes](../slow-nodes.md#the-cost-on-a-congested-link), about half of the runs failed a few reads again.
+A temporary trace recorded every wait, request and response of each read, with the window's state.
+
+**Cause.** In the six timeouts that were examined, the response was arriving, at a few packets for each round trip, and was complete 0.06 to 0.65 s after the deadline. Four of those reads had been sent early in the surge, and two had waited 3 s in the window.
+The window learned only from completed reads, and in the surge's first second hardly any completes. One client had 20 reads in flight when it closed, after 2.2 s. Each client had also sent about six duplicates: three until it
+counted as congested, and then its credit, since the delay of three times the mean latency was still that of the idle link. Those took 1.7 s of the link's time.
+
+**Fix.** Each tick checks a slow read whose connection is receiving data, and counts it once toward the same share of 15%. A silent connection is no evidence, so slow nodes still close no window.
+A congested client also waits at least 0.4 s for a duplicate.
+
+Five runs each, side by side on 6 CPUs of a busy machine. A sixth run of the first row failed reads before its surge.
+
+| Client | Failed GETs from 2 s after the surge | Reads over 4 s | Responses that were not needed | Failed GETs until 2 s after the surge |
+|---|---|---|---|---|
+| Before | 26; 1; 0; 0; 2 | 27 to 151 | 273 to 331 | 123 to 198 |
+| The window counts arriving responses | 0; 0; 0; 0; 0 | 8 to 15 | 199 to 237 | 177 to 222 |
+| **... and no duplicate before 0.4 s** | 0; 0; 0; 0; 0 | 1 to 9 | 153 to 169 | 125 to 172 |
+
+Without the trace, 8 of 8 runs then passed, four at a time. The slowest traced read took 4.7 s of its 5 s, so the margin is small. `SimulatedFleet` with a tenth of the nodes at a quarter of their speed fails no operation, before or after.
+Its PUT p99 of each 10 s was 107; 72; 69; 77 ms, and is 100; 78; 68; 74 ms.
+
+| Option | Verdict |
+|---|---|
+| Extend the deadline of a small read whose response is arriving, as that of a large one is | Rejected. It would hide the late window, and small reads would outlast their timeout |
+| Fewer than three duplicates before a client counts as congested | Not tried. Those are most of the remaining ones, but a read must pass two silent nodes |
+
+**Cost.** A client whose last three duplicates are all unanswered leaves a silent node after 0.4 s instead of a few milliseconds, until any read completes.
+
+**Tests.** `SaturatedLinkTest.limitsTheReadsInFlightBeforeTheFirstResponseOfASurgeIsComplete` and `spendsNoCreditOnDuplicatesAtTheStartOfASurge` fail without the fix.

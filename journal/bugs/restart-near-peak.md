@@ -17,4 +17,7 @@ Both were still rising 80 s after the kill. With 8 nodes on those CPUs, the scri
 
 With the [next compilation policy](../compilation-policy.md), two runs on a quiet machine had 80% and 92%. The first is at the limit, so the fault stays open.
 
+Three runs of be0a8b58 on 6 CPUs of a busy machine had 65%, 71% and 82%, with generators that fell 1.6 to 5 s behind. There `restart-under-load` needed 35, 31 and 41 s for 90% goodput, at 146,000, 161,000 and 214,000 ops/s.
+The servers were ready only after 21 to 24 s, so the start alone exceeds the target of 20 s. By then a node had used about 6 s of CPU time and a member 4.7 s, of which the compilers had about 45%.
+
 **Test.** `bin/reproduce restart-near-peak`, which is expected to fail. Its rate suits one machine, so it may pass on another. It uses CPUs 14 to 19 unless `SERVER_CPUS` and `GENERATOR_CPUS` are set.

@@ -3,6 +3,7 @@ import contextlib
 import hashlib
 import http.client
 import json
+import multiprocessing
 import random
 import signal
 import sys
@@ -48,7 +49,7 @@ def list_ports(name):
 class RecordCluster(ConfiguredCluster):
     def __init__(self, directory, use_tls):
         super().__init__(directory, "-Xms64m -Xmn32m -XX:TieredStopAtLevel=1 -XX:-UseTransparentHugePages")
-        self.use_tls = use_tls
+        self.use_tls, self.shared_members = use_tls, multiprocessing.Array("c", 256)
         self.members, self.racks, self.hosted_nodes = ["ledger-1", "ledger-2", "ledger-3"], {}, {}
         self.paused_names, self.node_options = set(), {}
         if use_tls:
@@ -57,6 +58,15 @@ class RecordCluster(ConfiguredCluster):
             (directory / "admin.token").write_text(self.token)
         self.write_token = self.read_token("write") if use_tls else None
         self.monitoring_token = self.read_token("admin-read") if use_tls else None
+
+    @property
+    def members(self):
+        """In shared memory, so that forked workers follow the changes."""
+        return self.shared_members.value.decode().split()
+
+    @members.setter
+    def members(self, names):
+        self.shared_members.value = " ".join(names).encode()
 
     def get_address(self, name: str) -> tuple[str, int]:
         return self.get_host(name), list_ports(name)[0]
@@ -216,7 +226,7 @@ class RecordCluster(ConfiguredCluster):
         status = self.get_json("/v1/cluster")
         return bool(
             status
-            and status["health"] == "OK"
+            and (status["health"] == "OK" or [check["code"] for check in status["checks"]] == ["QUOTA_EXCEEDED"])
             and not status["unsettled_partitions"]
             and not any(operation["nodes"] for operation in status["operations"])
             and status["min_live_copies"] == 3

@@ -9,11 +9,15 @@ from typing import Any
 from lib.harness import compute_digest, log_event, poll_until, require
 from record_cluster import MIB
 from record_traffic import Blob, GrpcInterface, HttpInterface, JavaInterface, SharedTable, Traffic
-from retention_checker import RETENTION_S, UNDO_PERIOD_S
+from retention_checker import QUOTA_BYTES, RETENTION_S, UNDO_PERIOD_S
 
 RETENTION_SETTINGS = ["retention_tick=1s", f"undo_period={UNDO_PERIOD_S}s"]
-NAMESPACES = ["permanent", "swept", "show", "expiring"]
-NAMESPACE_WEIGHTS = [1, 3, 3, 5]
+NAMESPACES = ["permanent", "swept", "show", "expiring", "limited"]
+NAMESPACE_WEIGHTS = [1, 3, 3, 5, 2]
+NAMESPACE_LIMITS: dict[str, Any] = {
+    "expiring": {"retention": f"{RETENTION_S}s"},
+    "limited": {"quota": f"{QUOTA_BYTES}B"},
+}
 JAVA_CLIENT = "client-3"
 
 Interface = HttpInterface | GrpcInterface | JavaInterface
@@ -26,19 +30,21 @@ class RetentionTraffic:
         self.traffic, self.cluster, self.blobs = traffic, traffic.cluster, SharedTable()
         self.actions: list[tuple[str, str, list[Blob]]] = []
 
-    def start_load(self) -> None:
+    def start_load(self, request_interval_s: float) -> None:
         for name in NAMESPACES:
-            fields: dict[str, Any] = {"retention": f"{RETENTION_S}s"} if name == "expiring" else {}
+            fields = NAMESPACE_LIMITS.get(name, {})
             require(self.run_operation("create_namespace", namespace=name, **fields), f"cannot create {name}")
         process = self.traffic.launch_java_client(JAVA_CLIENT)
 
         def start_threads() -> None:
             traffic, replies, request_ids = self.traffic, self.traffic.start_reply_reader(process), itertools.count()
-            for instance, interval_s in [("busy", 0.1)] * 3 + [("idle", 6)]:
+            for instance, interval_s in [("busy", 1.25 * request_interval_s)] * 3 + [("idle", 6)]:
                 java = JavaInterface(traffic, JAVA_CLIENT, process, replies, request_ids, instance)
                 for interface in (java, HttpInterface(traffic), GrpcInterface(traffic)):
                     traffic.start_thread(interval_s, self.run_step, interface)
-            traffic.start_thread(0.1, self.run_action_step, HttpInterface(traffic), GrpcInterface(traffic))
+            traffic.start_thread(
+                1.25 * request_interval_s, self.run_action_step, HttpInterface(traffic), GrpcInterface(traffic)
+            )
             for name in NAMESPACES:
                 traffic.start_thread(1.5, self.record_listing, name)
             for step in (self.sweep_namespace, self.delete_show, self.purge_blob):
@@ -186,3 +192,12 @@ class RetentionTraffic:
             self.record_listing(name, is_final=True)
         for blob in self.blobs.list_blobs():
             self.read_blob(interface, blob)
+
+    def record_final_usage(self) -> None:
+        """Drained nodes keep old copies, which make the usage an estimate."""
+        if names := [name for name, node in self.cluster.list_nodes().items() if node["state"] == "DRAINED"]:
+            self.cluster.run_operation("resume", *names)
+        start = time.monotonic()
+        poll_until(lambda: (self.cluster.get_json("/v1/namespaces") or {}).get("usage") == "complete", 45)
+        time.sleep(5)  # The usage trails the last expiry.
+        self.traffic.record_event("final_usage", start, document=self.cluster.get_json("/v1/namespaces"))

@@ -39,6 +39,7 @@ public final class RecordClient {
         var clients = new ConcurrentHashMap<String, EpochstoreClient>();
         var executor = Executors.newCachedThreadPool();
         String token = Files.exists(directory.resolve("secrets")) ? Files.readString(directory.resolve("secrets/write.token")).trim() : null;
+        System.out.println("started");
         new BufferedReader(new InputStreamReader(System.in)).lines().forEach(line -> executor.execute(() -> {
             String[] fields = line.split(" ");
             String[] names = fields[1].split("@");
@@ -246,6 +247,7 @@ class Traffic:
                 if request_id in replies:
                     replies.pop(request_id).put(fields)
 
+        process.stdout.readline()  # The JVM's start must not count as the latency of its first requests.
         threading.Thread(target=read_replies, daemon=True).start()
         return replies
 
@@ -749,6 +751,23 @@ class GrpcInterface:
         method = random.choice(["stream"] + ["zstd"] * (kind == "get" or first + length == blob.size))
         return self.run_call(method, read_stream)[0]
 
+    def check_many_blobs(self):
+        """A node looks up the sizes of over 256 saved blobs in batches. The first blob is named with a wrong size."""
+        traffic, start = self.traffic, time.monotonic()
+        choices = {traffic.saved.choose_blob() or traffic.choose_blob() for _ in range(400)}
+        wrong_blob, *blobs = {blob.digest: blob for blob in choices}.values()
+        results = self.check_existence([wrong_blob._replace(size=wrong_blob.size + 1), *blobs], True)
+        traffic.record_event("wrong_size", start, digest=wrong_blob.digest, **results[0])
+        for blob, result in zip(blobs, results[1:]):
+            traffic.record_event("exists", start, via=self.name, digest=blob.digest, size=blob.size, **result)
+
+    def cancel_calls(self):
+        """Cancels reads at once, which must not disturb the other calls of their connection."""
+        stream, blob = self.get_stubs(self.traffic.choose_gateway())[0], self.traffic.choose_blob(MIB)
+        for _ in range(3):
+            request = stream_schema.ReadRequest(resource_name=f"blobs/{blob.digest}/{blob.size}")
+            stream.Read(request, **self.options).cancel()
+
     def send_special_request(self):
         def read_batch(_, storage, __):
             responses = storage.BatchReadBlobs(
@@ -761,6 +780,9 @@ class GrpcInterface:
                 for response in responses
             ]
 
+        self.cancel_calls()
+        if random.random() < 0.1:
+            self.check_many_blobs()
         blobs, start = [self.traffic.choose_blob(size) for size in [2 * MIB] + [100_000] * 7], time.monotonic()
         for blob, result in zip(blobs, self.run_call("batch", read_batch, len(blobs))):
             self.traffic.record_event(

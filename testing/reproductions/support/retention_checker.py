@@ -1,4 +1,4 @@
-"""Checks the events of record_retention.py against the promises N1 to N10 of promises.md."""
+"""Checks the events of record_retention.py against the promises N1 to N11 of promises.md."""
 import collections
 import math
 from collections.abc import Callable
@@ -6,6 +6,9 @@ from typing import Any, NamedTuple
 
 RETENTION_S = 12
 UNDO_PERIOD_S = 3
+QUOTA_BYTES = 1 << 20
+ERASURE_TIMEOUT_S = 60
+USAGE_DELAY_S = 15
 
 Event = dict[str, Any]
 Mutation = tuple[str, Callable[[Event], object], Callable[[Event], object]]
@@ -17,6 +20,10 @@ class Retention(NamedTuple):
     namespace: str
     start: float
     end: float
+
+
+def is_quota_refusal(event: Event) -> bool:
+    return "QUOTA_EXCEEDED" in (event.get("message") or "")
 
 
 class RetentionChecker:
@@ -101,7 +108,10 @@ class RetentionChecker:
     def may_be_refused(self, event: Event) -> bool:
         is_purged = event["digest"] in self.purges and self.purges[event["digest"]]["start"] < event["end"]
         is_unknown = event["namespace"] == "show" and "namespace" in (event.get("message") or "").lower()
-        return is_purged or (is_unknown and self.overlaps_closure(event))
+        is_new = event["namespace"] == "limited" and not self.is_retained(event["digest"], event, "limited")
+        is_removed = "removed during the transfer" in (event.get("message") or "").replace("_", " ")
+        has_ended = is_removed and not self.is_retained(event["digest"], event)  # N6
+        return is_purged or is_new or has_ended or (is_unknown and self.overlaps_closure(event))
 
     def overlaps_closure(self, event: Event) -> bool:
         changes = [operation for operation in self.operations if operation.get("namespace") == event["namespace"]]
@@ -134,6 +144,8 @@ class RetentionChecker:
             self.check_rule(f"N8 a purged blob is absent in {kind}", outcome != "ok", event)
         if kind != "claim_get" and self.is_closed(event):
             self.check_rule("N9 a closed namespace refuses writes and checks", outcome != "ok", event)
+        if kind != "claim_get" and (is_retained or event["namespace"] != "limited"):
+            self.check_rule("N11 a quota refuses only new blobs of its namespace", not is_quota_refusal(event), event)
         faulty_count = self.count_faulty_processes(event)
         if faulty_count <= 1 and not self.may_be_refused(event):
             has_failed = outcome in ("error", "exception", "undecided") or (is_retained and outcome == "missing")
@@ -164,18 +176,66 @@ class RetentionChecker:
     def has_ended(self, digest: str, namespace: str) -> bool:
         """Whether the claim must have ended by the final listing."""
         requests = self.requests_by_claim.get((namespace, digest), [])
-        # The replicas may execute a request up to 30 s after its client has given up.
+        # The replicas may execute a request up to 30 s after its client has given up. After an acknowledgment, the
+        # client may repeat the third copy in a later generation until its timeout.
+        last_time = max((request["end"] + (6 if request["outcome"] == "ok" else 30) for request in requests), default=0)
         return (
             namespace == "expiring"
             or self.purges.get(digest, {}).get("state") == "done"
             or any(
-                all(request["end"] + 30 * (request["outcome"] != "ok") < ending["all_before"] for request in requests)
+                last_time < ending["all_before"]
                 for ending in self.endings
                 if (ending["namespace"], ending["state"]) == (namespace, "done")
             )
         )
 
+    def check_usage(self, event: Event) -> None:
+        """Bounds the counts of the namespaces that only a purge shrinks."""
+        interval = {"start": event["start"] - USAGE_DELAY_S, "end": event["end"]}
+        for namespace in event["document"]["namespaces"]:
+            name = namespace["name"]
+            if name not in ("permanent", "limited"):
+                continue
+            digests = [digest for owner, digest in self.requests_by_claim if owner == name]
+            retained = [digest for digest in digests if self.is_retained(digest, interval, name)]
+            written = [digest for digest in digests if self.may_have_claim(digest, event | {"namespace": name})]
+            summary = interval | {"usage": namespace, "retained_count": len(retained), "written_count": len(written)}
+            is_in_bounds = len(retained) <= namespace["blob_count"] <= len(written)
+            self.check_rule("N15 a complete usage counts the retained blobs", is_in_bounds, summary)
+            if name == "limited" and sum(self.sizes[digest] for digest in retained) >= QUOTA_BYTES:
+                self.check_rule("N11 a full quota is flagged", namespace["over_quota"], summary)
+
+    def check_final_usage(self, event: Event) -> None:
+        listings = {listing["namespace"]: listing for listing in self.events_by_kind["listing"] if listing["is_final"]}
+        for namespace in event["document"]["namespaces"]:
+            if listing := listings.get(namespace["name"]):
+                expected = [len(listing["blobs"]), sum(size for _, size in listing["blobs"])]
+                self.check_rule(
+                    "N15 the final usage equals the listing",
+                    [namespace["blob_count"], namespace["byte_count"]] == expected,
+                    {"usage": event["document"]["usage"], "namespace": namespace, "expected": expected},
+                )
+
+    def check_final_copies(self, event: Event) -> None:
+        # The scan of the files has preceded the final reads.
+        scan = self.events_by_kind["final_status"][0]
+        for digest in filter(lambda digest: self.is_retained(digest, scan), self.retentions):
+            racks = event["racks"].get(digest, [])
+            self.check_rule("N1 a retained blob ends in 3 racks", len(set(racks)) >= 3, {"digest": digest})
+        for digest, purge in self.purges.items():
+            if purge["state"] == "done" and purge["end"] + ERASURE_TIMEOUT_S < scan["start"]:
+                self.check_rule("N8 no file has a purged blob", digest not in event["racks"], purge)
+
     def check_record(self) -> None:
+        for event in self.events_by_kind["admin"]:
+            if (event["path"], event["status"]) == ("/v1/namespaces", 200) and not event["document"]["stale"]:
+                if event["document"]["usage"] == "complete":
+                    self.check_usage(event)
+        for event in self.events_by_kind["final_usage"]:
+            if event["document"]["usage"] == "complete":
+                self.check_final_usage(event)
+        for event in self.events_by_kind["final_copies"]:
+            self.check_final_copies(event)
         for event in self.requests + self.events_by_kind["claim_get"]:
             self.check_request(event)
         for event in self.events_by_kind["listing"]:
@@ -215,7 +275,36 @@ class RetentionChecker:
                 lambda event: change(event["blobs"]),
             )
 
+        def is_limited_renewal(event: Event) -> bool:
+            is_limited = event["kind"] == "claim_exists" and event["namespace"] == "limited"
+            return is_limited and self.is_retained(event["digest"], event, "limited")
+
+        def plant_in_files(rule: str, change: Callable[[dict[str, list[str]]], object]) -> list[Mutation]:
+            """All such errors are in one event."""
+            return [(rule, lambda event: event["kind"] == "final_copies", lambda event: change(event["racks"]))]
+
+        def set_usage(event: Event) -> None:
+            for namespace in event["document"]["namespaces"]:
+                namespace.update(blob_count=10**9)
+
+        permanent = [digest for digest, items in self.retentions.items() if any(item.end == math.inf for item in items)]
+        purged = [digest for digest, purge in self.purges.items() if purge["state"] == "done"]
         return [
+            *(permanent and plant_in_files("ends in 3 racks", lambda racks: racks[permanent[0]].clear())),
+            *(purged and plant_in_files("no file has a purged", lambda racks: racks.update({purged[0]: ["rack-1"]}))),
+            ("quota refuses only", is_limited_renewal, lambda event: event.update(message="QUOTA_EXCEEDED")),
+            (
+                "final usage",
+                lambda event: event["kind"] == "final_usage" and event["document"]["usage"] == "complete",
+                set_usage,
+            ),
+            (
+                "complete usage",
+                lambda event: event.get("path") == "/v1/namespaces"
+                and event["status"] == 200
+                and (event["document"]["stale"], event["document"]["usage"]) == (False, "complete"),
+                set_usage,
+            ),
             plant_miss("claim_get", "expiring"),
             plant_miss("claim_exists", "swept"),
             plant_success("purged blob is absent in claim_get", "claim_get", self.is_purged),

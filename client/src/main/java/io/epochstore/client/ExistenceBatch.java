@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +32,7 @@ final class ExistenceBatch {
     private final String namespaceName;
     private final List<Digest> digests;
     private final Evidence evidence;
+    private final BooleanSupplier isCancelled;
     private final Consumer<ExistenceResult> callback;
     private final Verdict[] verdicts;
     private int nextIndex;
@@ -43,11 +45,13 @@ final class ExistenceBatch {
             String namespaceName,
             List<Digest> digests,
             Evidence evidence,
+            BooleanSupplier isCancelled,
             Consumer<ExistenceResult> callback) {
         this.context = context;
         this.namespaceName = namespaceName;
         this.digests = digests;
         this.evidence = evidence;
+        this.isCancelled = isCancelled;
         this.callback = callback;
         verdicts = new Verdict[digests.size()];
         Arrays.fill(verdicts, Verdict.UNDECIDED);
@@ -58,8 +62,10 @@ final class ExistenceBatch {
             String namespaceName,
             List<Digest> digests,
             Evidence evidence,
+            BooleanSupplier isCancelled,
             Consumer<ExistenceResult> callback) {
-        ExistenceBatch batch = new ExistenceBatch(context, namespaceName, List.copyOf(digests), evidence, callback);
+        ExistenceBatch batch =
+                new ExistenceBatch(context, namespaceName, List.copyOf(digests), evidence, isCancelled, callback);
         if (digests.isEmpty()) {
             context.loop.execute(batch::finish);
         } else {
@@ -102,6 +108,9 @@ final class ExistenceBatch {
         if (cause != null
                 && (ClientOperation.isClientRefusal(cause.code()) || cause.code() == ErrorCode.UNKNOWN_NAMESPACE)) {
             refusal = cause;
+            nextIndex = digests.size();
+        }
+        if (isCancelled.getAsBoolean()) {
             nextIndex = digests.size();
         }
         runningSliceCount--;

@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -159,6 +160,14 @@ public final class ProtocolClient {
         new WriteAgeQuery(callback).start(context, new BlobRequest.ExchangeWriteAge(digest, ageMillis));
     }
 
+    /**
+     * Looks up the sizes of up to {@link Limits#MAX_MESSAGE_DIGESTS} blobs, each at one replica. The result omits a blob if that replica
+     * lacks it or fails, and all blobs below cluster version 4; {@link #getSize} decides those.
+     */
+    public void findSizes(List<Digest> digests, Consumer<Map<Digest, Long>> callback) {
+        new SizeLookup(countCall(callback)).start(context, digests);
+    }
+
     /** Reads a whole blob into memory, and verifies it. */
     public void get(Digest digest, Consumer<GetResult> callback) {
         getRange(digest, 0, Long.MAX_VALUE, callback);
@@ -232,13 +241,19 @@ public final class ProtocolClient {
 
     /** Checks which of up to {@link Limits#MAX_BATCH_DIGESTS} blobs need to be uploaded. */
     public void findMissing(List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
+        findMissing(digests, evidence, () -> false, callback);
+    }
+
+    /** As the other method. Once {@code isCancelled} holds, the blobs whose check has not started stay undecided. */
+    public void findMissing(
+            List<Digest> digests, Evidence evidence, BooleanSupplier isCancelled, Consumer<ExistenceResult> callback) {
         if (digests.size() > Limits.MAX_BATCH_DIGESTS) {
             String message =
                     "digestCount=%d exceeds the limit of %d".formatted(digests.size(), Limits.MAX_BATCH_DIGESTS);
             refuseOperation(new Failed(ErrorCode.TOO_LARGE, message), callback);
         } else if (admitOperation(callback)) {
             digests.forEach(digest -> Objects.requireNonNull(digest, "digest"));
-            ExistenceBatch.startBatch(context, namespaceName, digests, evidence, countCall(callback));
+            ExistenceBatch.startBatch(context, namespaceName, digests, evidence, isCancelled, countCall(callback));
         }
     }
 

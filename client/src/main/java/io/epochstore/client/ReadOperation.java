@@ -62,6 +62,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     private boolean hasReservedHedge = true;
     private boolean hasPassedLinkWindow;
     private boolean hasLinkSlot;
+    private boolean isDelayedByLink;
 
     /** The unanswered requests, oldest first. */
     private final List<PendingRead> pendingReads = new ArrayList<>(1);
@@ -181,7 +182,14 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
     @Override
     void checkTransfers() {
         long nowNanos = context.loop.readNanos();
-        if (trafficClass != TrafficClass.BULK_READ || nowNanos - startNanos >= Transport.MAX_EXTENSION_NANOS) {
+        if (trafficClass == TrafficClass.SMALL_READ) {
+            LinkWindow window = context.router.getLinkWindow();
+            for (int index = 0; index < pendingReads.size() && !isDelayedByLink; index++) {
+                isDelayedByLink = window.checkPendingRead(pendingReads.get(index).request);
+            }
+            return;
+        }
+        if (nowNanos - startNanos >= Transport.MAX_EXTENSION_NANOS) {
             return;
         }
         for (PendingRead read : pendingReads) {
@@ -591,7 +599,7 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     private void recordContent(PendingRead read, int byteCount) {
         if (trafficClass == TrafficClass.SMALL_READ) {
-            context.duplicateReads.recordSmallRead(read.request);
+            context.duplicateReads.recordSmallRead(read.request, isDelayedByLink);
         } else {
             context.duplicateReads.recordBulkRead(byteCount);
             context.readPacer.recordLatency(byteCount, context.loop.readNanos() - read.request.sendNanos());

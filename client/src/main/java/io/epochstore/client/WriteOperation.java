@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.client.routing.Peer;
 import io.epochstore.client.routing.Route;
+import io.epochstore.client.routing.TrafficClass;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.Namespace;
@@ -227,7 +228,9 @@ final class WriteOperation extends ClientOperation {
     @Override
     void handleDeadline(Failure failure) {
         ErrorCode code = switch (failure.code()) {
-            case NO_QUORUM, NO_SPACE, QUOTA_EXCEEDED -> failure.code();
+            case NO_QUORUM, NO_SPACE -> failure.code();
+            // A silent member may have the blob, whose write no quota refuses.
+            case QUOTA_EXCEEDED -> isRefusedByQuota() ? failure.code() : ErrorCode.UNAVAILABLE;
             default -> isClientRefusal(failure.code()) ? failure.code() : ErrorCode.UNAVAILABLE;
         };
         abort(new Failed(code, failure.message()));
@@ -464,10 +467,7 @@ final class WriteOperation extends ClientOperation {
         }
         for (int index = 0; index < ReplicaSet.SIZE; index++) {
             Peer other = route.getPeer(index);
-            if (!other.equals(peer)
-                    && (!route.isLive(index)
-                            || other.isBacklogFull()
-                            || other.getThirdCopyFilter().isOverloaded())) {
+            if (!other.equals(peer) && (!route.isLive(index) || !canAcknowledgePromptly(other))) {
                 return false;
             }
         }
@@ -476,6 +476,13 @@ final class WriteOperation extends ClientOperation {
             context.skippedCopyCount++;
         }
         return peer.equals(sparedPeer);
+    }
+
+    /** A copy that waits for a full window, as that of a dead member, neither fails nor lets the write have ticks. */
+    private static boolean canAcknowledgePromptly(Peer peer) {
+        return !peer.isBacklogFull()
+                && !peer.getWindow(TrafficClass.SMALL_WRITE).isFull()
+                && !peer.getThirdCopyFilter().isOverloaded();
     }
 
     /** Ends a saved write, or one that may not be retried, once no writable member has an attempt in progress. */

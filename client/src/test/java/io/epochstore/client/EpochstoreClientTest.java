@@ -39,12 +39,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -391,16 +393,80 @@ class EpochstoreClientTest {
 
     @Test
     void treeUploadKeepsLittleInFlightOnASlowLink() throws IOException {
-        int fileCount = 60;
-        int fileBytes = 500_000;
-        for (int seed = 0; seed < fileCount; seed++) {
-            Files.write(directory.resolve("file-" + seed), createContent(seed, fileBytes));
-        }
+        writeFiles(60, 500_000);
         putNanosPerByte = 40;
 
         new TreeClient(client).putTree(directory);
 
         assertThat(Duration.ofNanos(maxPutDelayNanos)).isLessThan(Duration.ofMillis(1500));
+    }
+
+    @Test
+    void treeUploadOutlastsABacklogThatExceedsTheTimeout() throws IOException {
+        List<Digest> digests = writeFiles(1500, 100);
+        putNanosPerByte = 10_000;
+
+        putTreeWithShortTimeout();
+
+        assertThat(client.findMissing(digests).missing()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {100, Limits.CHUNK_BYTES + 1})
+    void treeUploadRepeatsAWriteThatIsRefusedForLongerThanTheTimeout(int fileBytes) throws IOException {
+        List<Digest> digests = writeFiles(3, fileBytes);
+        long endNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(2500);
+        refuseAsOverloaded(request -> System.nanoTime() - endNanos < 0 && isWriteOf(request, digests.getFirst()));
+
+        putTreeWithShortTimeout();
+
+        assertThat(client.findMissing(digests).missing()).isEmpty();
+    }
+
+    @Test
+    @Timeout(30)
+    void treeUploadFailsOnceItMakesNoProgress() throws IOException {
+        List<Digest> digests = writeFiles(3, 100);
+        refuseAsOverloaded(request -> isWriteOf(request, digests.getFirst()));
+
+        assertThatThrownBy(this::putTreeWithShortTimeout).isInstanceOf(OperationFailedException.class);
+
+        assertThat(client.findMissing(digests).missing()).containsExactly(digests.getFirst());
+    }
+
+    private List<Digest> writeFiles(int fileCount, int fileBytes) throws IOException {
+        List<Digest> digests = new ArrayList<>();
+        for (int seed = 0; seed < fileCount; seed++) {
+            byte[] content = createContent(seed, fileBytes);
+            Files.write(directory.resolve("file-" + seed), content);
+            digests.add(Digest.compute(content));
+        }
+        return digests;
+    }
+
+    private void putTreeWithShortTimeout() {
+        try (EpochstoreClient uploadClient = EpochstoreClient.builder()
+                .seeds(endpoints)
+                .threadCount(1)
+                .timeout(Duration.ofSeconds(1))
+                .build()) {
+            new TreeClient(uploadClient).putTree(directory);
+        }
+    }
+
+    private void refuseAsOverloaded(Predicate<Request> requestFilter) {
+        Response refusal = new Response.Failure(ErrorCode.OVERLOADED, "scripted");
+        CompletableFuture.runAsync(
+                        () -> replicas.forEach(
+                                replica -> replica.override = request -> requestFilter.test(request) ? refusal : null),
+                        serverLoop)
+                .join();
+    }
+
+    private static boolean isWriteOf(Request request, Digest digest) {
+        return (request instanceof BlobRequest.Put put && put.digest().equals(digest))
+                || (request instanceof BlobRequest.Commit commit
+                        && commit.digest().equals(digest));
     }
 
     /** Answers as if all {@code Put}s shared one link. */

@@ -76,6 +76,15 @@ class NamespaceTest {
     }
 
     @Test
+    void reportsNoQuotaWhileAMemberThatMayHaveTheBlobIsUnreachable() {
+        publishNamespace(SHOW);
+        cluster.failRequests(Put.class, ErrorCode.QUOTA_EXCEEDED, 1);
+        cluster.failRequests(Put.class, ErrorCode.UNREACHABLE, 2, 3);
+
+        assertFailed(putBlob(), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
     void reportsARefusedTokenAtOnceOnlyIfEveryMemberRefuses() {
         publishNamespace(SHOW);
         cluster.failRequests(BlobRequest.class, ErrorCode.UNAUTHORIZED, 1, 2, 3);

@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Clients whose responses share one link, on simulated time. */
 class SaturatedLinkTest {
@@ -61,6 +63,83 @@ class SaturatedLinkTest {
                 .isLessThan(Duration.ofMillis(600));
         cluster.scheduler.runFor(Duration.ofSeconds(6));
         assertThat(results).hasSize(2 * 4 * 190).hasOnlyElementsOfType(GetResult.Found.class);
+    }
+
+    @Test
+    void limitsTheReadsInFlightBeforeTheFirstResponseOfASurgeIsComplete() {
+        reportsCongestion = true;
+        ProtocolClient client = createClientWithMap(0);
+        offerReads(List.of(client), 2, 5);
+        linkIdleNanos = cluster.scheduler.readNanos() + Duration.ofMillis(1500).toNanos();
+
+        offerReads(List.of(client), 8, 1);
+
+        // The second read starts before the first one's tick finds the evidence.
+        assertThat(countSentReads()).isEqualTo(2);
+        cluster.scheduler.runFor(Duration.ofSeconds(2));
+        assertThat(results).hasSize(8).hasOnlyElementsOfType(GetResult.Found.class);
+    }
+
+    @Test
+    void spendsNoCreditOnDuplicatesAtTheStartOfASurge() {
+        ProtocolClient client = createClientWithMap(0);
+        offerReads(List.of(client), 2, 5);
+        cluster.replicas.forEach(replica -> replica.requests.clear());
+        linkIdleNanos = cluster.scheduler.readNanos() + Duration.ofMillis(1500).toNanos();
+
+        for (int seed = 1; seed <= 4; seed++) {
+            client.get(cluster.storeBlob(createContent(-seed, SMALL_BLOB_BYTES), 1, 2, 3), results::add);
+        }
+        cluster.scheduler.runFor(Duration.ofMillis(350));
+
+        // Three unanswered duplicates are the first evidence of congestion.
+        assertThat(cluster.countRequests(BlobRequest.ReadInline.class)).isEqualTo(4 + 3);
+    }
+
+    @Test
+    void readsThatWaitForSlowNodesDoNotLimitTheReadsInFlight() {
+        reportsCongestion = true;
+        ProtocolClient client = createClientWithMap(0);
+        offerReads(List.of(client), 2, 5);
+        delayAllNodes(Duration.ofMillis(1500));
+
+        offerReads(List.of(client), 8, 1);
+
+        assertThat(countSentReads()).isEqualTo(8);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 200, 5", "400, 200, 15", "800, 200, 15", "800, 600, 15"})
+    void starvedClientKeepsItsRate(int latencyMillis, int pauseMillis, int durationSeconds) {
+        reportsCongestion = true;
+        SimulatedLoop loop = cluster.scheduler.createLoop();
+        ProtocolClient client = createClient(0, loop);
+        client.adoptMap(cluster.getMap());
+        offerReads(List.of(client), 40, 10);
+        delayAllNodes(Duration.ofMillis(latencyMillis));
+        schedulePauses(loop, Duration.ofMillis(pauseMillis), Duration.ofSeconds(durationSeconds));
+
+        offerReads(List.of(client), 40, durationSeconds);
+        cluster.scheduler.runFor(Duration.ofSeconds(6));
+
+        assertThat(results).hasSize(40 * durationSeconds).hasOnlyElementsOfType(GetResult.Found.class);
+    }
+
+    @Test
+    void starvedClientStillLimitsASurge() {
+        reportsCongestion = true;
+        SimulatedLoop loop = cluster.scheduler.createLoop();
+        ProtocolClient client = createClient(0, loop);
+        client.adoptMap(cluster.getMap());
+        offerReads(List.of(client), 2, 10);
+        linkIdleNanos = cluster.scheduler.readNanos() + Duration.ofMillis(1500).toNanos();
+        cluster.scheduler.schedule(
+                Duration.ofMillis(400).toNanos(),
+                () -> schedulePauses(loop, Duration.ofMillis(200), Duration.ofSeconds(1)));
+
+        offerReads(List.of(client), 8, 1);
+
+        assertThat(countSentReads()).isLessThanOrEqualTo(3);
     }
 
     @Test
@@ -183,6 +262,23 @@ class SaturatedLinkTest {
         assertThat(cluster.countRequests(Request.GetMap.class)).isOne();
     }
 
+    /** Returns the number of reads that have sent any request. */
+    private long countSentReads() {
+        return cluster.replicas.stream()
+                .flatMap(replica -> replica.requests.stream())
+                .filter(BlobRequest.ReadInline.class::isInstance)
+                .distinct()
+                .count();
+    }
+
+    /** Pauses {@code loop} for half of the time. */
+    private void schedulePauses(SimulatedLoop loop, Duration pause, Duration duration) {
+        for (long startNanos = 0; startNanos < duration.toNanos(); startNanos += 2 * pause.toNanos()) {
+            cluster.scheduler.schedule(startNanos, loop::pause);
+            cluster.scheduler.schedule(startNanos + pause.toNanos(), loop::resume);
+        }
+    }
+
     private void delayAllNodes(Duration delay) {
         cluster.replicas.forEach(replica -> cluster.delayResponses(replica.nodeId, _ -> delay));
     }
@@ -217,7 +313,10 @@ class SaturatedLinkTest {
     }
 
     private ProtocolClient createClient(int index) {
-        SimulatedLoop loop = cluster.scheduler.createLoop();
+        return createClient(index, cluster.scheduler.createLoop());
+    }
+
+    private ProtocolClient createClient(int index, SimulatedLoop loop) {
         Transport transport = cluster.network.attach(new Endpoint("client-" + index, "clients", index), loop);
         return new ProtocolClient(
                 loop, new LinkTransport(loop, transport), new ClientConfig(cluster.endpoints), _ -> false);

@@ -9,6 +9,8 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -83,6 +85,28 @@ class SlowNodeTest {
         assertThat(cluster.put(createContent())).isInstanceOf(PutResult.Saved.class);
 
         assertThat(cluster.lastLatency).isLessThan(LATE_DELAY.plusMillis(5));
+    }
+
+    /** Each failed copy keeps its slot for a moment, so the window of a dead member is full under load. */
+    @Test
+    void noCopyIsSkippedWhileTheWindowOfAnotherMemberIsFull() {
+        cluster.failRequests(BlobRequest.Put.class, ErrorCode.UNREACHABLE, 2);
+        writeBlobs(2000); // Shrinks the window to its minimum.
+        overloadNode(3);
+        cluster.delayResponses(3, _ -> Duration.ofMillis(20));
+        long startNanos = cluster.scheduler.readNanos();
+        List<Duration> latencies = new ArrayList<>();
+
+        for (int count = 0; count < 800; count++) {
+            cluster.client.put(createContent(), result -> {
+                assertThat(result).isInstanceOf(PutResult.Saved.class);
+                latencies.add(Duration.ofNanos(cluster.scheduler.readNanos() - startNanos));
+            });
+        }
+        cluster.waitUntilIdle();
+
+        assertThat(latencies).hasSize(800);
+        assertThat(Collections.max(latencies)).isLessThan(Duration.ofMillis(30));
     }
 
     @Test

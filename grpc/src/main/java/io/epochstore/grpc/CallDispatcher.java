@@ -1,5 +1,6 @@
 package io.epochstore.grpc;
 
+import io.epochstore.core.process.StarvationGuard;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.net.security.Grant;
 import io.grpc.Status;
@@ -132,6 +133,7 @@ final class CallDispatcher {
 
     /** Starts a call again on this loop. Called on its connection's loop, in whose queue it keeps its slot. */
     void adoptCall(GrpcCall.Context context) {
+        StarvationGuard.SHARED.recordTransfer();
         callCount.incrementAndGet();
         context.stream().setCallLoop(config.loop());
         config.loop().execute(() -> {

@@ -3,6 +3,7 @@ package io.epochstore.http;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryAccount;
 import io.epochstore.core.admission.Priority;
+import io.epochstore.core.process.StarvationGuard;
 import io.epochstore.net.ChannelHandoff;
 import io.epochstore.net.RemoteAddresses;
 import io.netty.channel.Channel;
@@ -219,6 +220,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (!assignment.assignBulkLoop()) {
             return false;
         }
+        StarvationGuard.SHARED.recordTransfer();
         movingExchange = exchange;
         movingHandler = continuation;
         completeExchange();

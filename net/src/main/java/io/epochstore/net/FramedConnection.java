@@ -292,7 +292,7 @@ abstract class FramedConnection extends ChannelInboundHandlerAdapter {
 
     private String describeInvalidLength(int frameBytes) {
         if (frameBytes == HTTP_RESPONSE_START) {
-            return "the port serves HTTP, expected an RPC port, which `epochstore node list` shows as a node's address";
+            return "the port serves HTTP, expected an RPC port, which `epochstore node list --json` shows as a node's address";
         }
         return "frameBytes=%d, expected %d to %d; check that both ends use the Epochstore protocol and agree on TLS"
                 .formatted(Integer.toUnsignedLong(frameBytes), Long.BYTES + 1, getMaxInputFrameBytes());

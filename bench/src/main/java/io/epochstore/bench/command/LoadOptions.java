@@ -7,6 +7,7 @@ import io.epochstore.core.settings.Unit;
 import java.util.Arrays;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Option;
 
 /** The options of the client instances. */
@@ -16,6 +17,7 @@ public final class LoadOptions {
     @Option(
             names = "--protocol",
             paramLabel = "native|forwarding|verifying|http|http-replica|grpc|grpc-stream",
+            showDefaultValue = Visibility.NEVER,
             description =
                     "The Java client, the same with write forwarding or with verified existence checks, the HTTP API at any node or at a replica, or gRPC with or without batches (default: native).")
     private String protocol = "native";

@@ -10,8 +10,6 @@ import io.epochstore.bench.check.CheckedClient;
 import io.epochstore.bench.check.CopyCounter;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.check.Verdict;
-import io.epochstore.bench.driver.BlobDriver;
-import io.epochstore.bench.driver.GrpcDriver;
 import io.epochstore.bench.driver.HttpDriver;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
@@ -75,7 +73,7 @@ public final class BlobSet {
                     instances.get(index).loop(),
                     blobs,
                     concurrency,
-                    usesGateway(index),
+                    instances.get(index).driver() instanceof HttpDriver,
                     (blob, onDone) -> runWithRetries(
                             MAX_ATTEMPTS,
                             handler -> client.putBlob(blob, client.getContent(blob), handler),
@@ -90,12 +88,6 @@ public final class BlobSet {
         if (verdict != null) {
             throw new BenchException("a preload write failed %d times: %s", MAX_ATTEMPTS, verdict.describeProblem());
         }
-    }
-
-    /** A gateway's load ramps up. A burst would time out in HTTP's handshakes, or in large transfers, which yield to the small ones. */
-    private boolean usesGateway(int index) {
-        BlobDriver driver = instances.get(index).driver();
-        return driver instanceof HttpDriver || driver instanceof GrpcDriver;
     }
 
     /** Limits the set to the preload and the blobs acknowledged since {@code newFirstAckNanos}, all in that namespace. */
@@ -156,7 +148,7 @@ public final class BlobSet {
                     instances.get(index).loop(),
                     streamBlobs(index).limit(maxCountPerInstance).iterator(),
                     concurrency,
-                    usesGateway(index),
+                    instances.get(index).driver() instanceof HttpDriver,
                     (blob, onDone) -> {
                         // On a dead cluster each read would take its whole timeout, and the result is already decided.
                         if (lostCount.get() > MAX_RETRIED_FAILURES) {

@@ -26,7 +26,7 @@ final class NodeSettings extends ProcessSettings {
     @Option(
             names = "--host",
             paramLabel = "NAME",
-            description = "Its machine; no machine gets two copies of a blob. Default: that of --advertise.")
+            description = "Its machine; copies go to distinct machines where possible. Default: that of --advertise.")
     @Nullable
     String host;
 

@@ -1,6 +1,7 @@
 package io.epochstore.cli.server;
 
 import io.epochstore.cli.common.ExitCode;
+import io.epochstore.core.process.StarvationGuard;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.StopCause.Kind;
 import java.time.Duration;
@@ -60,6 +61,7 @@ final class Supervisor {
                 (thread, error) -> LOG.error("uncaught exception in thread={}", thread.getName(), error));
         Runtime.getRuntime().addShutdownHook(new Thread(this::stopServers, "shutdown"));
         CompilerPriority.startControl();
+        StarvationGuard.SHARED.startControl();
         startersByName.keySet().forEach(this::startServer);
         Optional.ofNullable(reloader).ifPresent(source -> HangupSignal.setHandler(() -> reloadServers(source)));
         // After a reload that has removed every server, the next one adds them again.

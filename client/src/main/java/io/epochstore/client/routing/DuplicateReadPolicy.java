@@ -18,6 +18,9 @@ public final class DuplicateReadPolicy {
 
     private static final int DELAY_PER_MEAN_LATENCY = 3;
 
+    /** At the start of a surge the mean is still that of the idle link, and {@link LinkWindow} needs this time for its evidence. */
+    private static final long MIN_CONGESTED_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
     /** The mean rises within a few reads, since a client may start only one a second. */
     private static final int RISING_SAMPLE_COUNT = 2;
 
@@ -57,15 +60,19 @@ public final class DuplicateReadPolicy {
         creditNanos = loop.readNanos();
     }
 
-    /** Records the first answer with content to a small read. Later ones say nothing about the fastest node. */
-    public void recordSmallRead(SentRequest request) {
+    /**
+     * Records the first answer with content to a small read. Later ones say nothing about the fastest node.
+     *
+     * @param wasCounted whether {@link LinkWindow#checkPendingRead} has counted the read as delayed by the link
+     */
+    public void recordSmallRead(SentRequest request, boolean wasCounted) {
         long nowNanos = loop.readNanos();
         long oldNanos = getMeanLatencyNanos();
         lastLatencyNanos = nowNanos - request.sendNanos();
         long changeNanos = lastLatencyNanos - oldNanos;
         meanLatencyNanos = oldNanos + changeNanos / (changeNanos > 0 ? RISING_SAMPLE_COUNT : FALLING_SAMPLE_COUNT);
         lastSampleNanos = nowNanos;
-        linkWindow.recordRead(request, meanLatencyNanos, nowNanos);
+        linkWindow.recordRead(request, wasCounted, meanLatencyNanos, nowNanos);
         unansweredDuplicateCount = 0;
         if (nowNanos - creditNanos >= SentRequest.MAX_IDLE_NANOS) {
             decayCredit();
@@ -76,6 +83,7 @@ public final class DuplicateReadPolicy {
     /** Whether all nodes answer small reads slowly, or not at all. */
     public boolean isCongested() {
         return hasSlowAnswers()
+                || (linkWindow.isNarrow() && linkWindow.isCongested())
                 || (unansweredDuplicateCount >= MAX_UNANSWERED_DUPLICATES
                         && loop.readNanos() - lastDuplicateNanos < MEAN_EXPIRY_NANOS);
     }
@@ -107,7 +115,7 @@ public final class DuplicateReadPolicy {
             return pending.getIdleNanos(nowNanos) >= TCP_BACKOFF_NANOS;
         }
         long ageNanos = nowNanos - pending.sendNanos();
-        boolean isOverdue = ageNanos >= getCongestionDelayNanos()
+        boolean isOverdue = ageNanos >= Math.max(MIN_CONGESTED_DELAY_NANOS, getCongestionDelayNanos())
                 || (ageNanos >= SentRequest.MAX_IDLE_NANOS && !pending.isInTransfer(nowNanos));
         return isOverdue && decayCredit() >= 1;
     }

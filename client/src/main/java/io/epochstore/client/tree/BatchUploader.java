@@ -2,6 +2,8 @@ package io.epochstore.client.tree;
 
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.Evidence;
+import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.OperationFailedException;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
@@ -11,19 +13,21 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads many blobs in parallel, in bounded memory, and sends no content that is saved. Blobs of up to one chunk are read and
- * hashed once, in batches that share an existence check. One thread adds the blobs; callbacks run on any.
+ * hashed once, in batches that share an existence check. Failed writes are repeated as {@link RetryPolicy} permits. One thread adds the blobs; callbacks run on any.
  */
 final class BatchUploader implements AutoCloseable {
     private static final int MAX_BATCH_BLOB_COUNT = 256;
@@ -43,11 +47,12 @@ final class BatchUploader implements AutoCloseable {
     private final TaskGroup batchTasks = new TaskGroup(MAX_CONCURRENT_BATCHES);
     private final TaskGroup largeFileTasks;
     private final UploadWindow window = new UploadWindow();
+    private final RetryPolicy retries = new RetryPolicy();
     private final List<Item> batch = new ArrayList<>();
     private long batchBytes;
 
-    /** Keeps the waiting writes from starting, each of which could take its whole timeout to fail. */
-    private volatile @Nullable Throwable uploadFailure;
+    /** The failure that ends the upload. Keeps the waiting writes from starting, each of which could take its whole timeout to fail. */
+    private volatile @Nullable RuntimeException finalFailure;
 
     BatchUploader(EpochstoreClient client, Evidence evidence, int maxLargeFileCount) {
         this.client = client;
@@ -60,7 +65,7 @@ final class BatchUploader implements AutoCloseable {
         if (expectedSize <= Limits.CHUNK_BYTES) {
             addItem(new Item(() -> readFile(file), callback), expectedSize);
         } else {
-            largeFileTasks.submitTask(() -> callback.accept(convertResult(client.put(file))));
+            largeFileTasks.submitTask(() -> callback.accept(uploadLargeFile(file)));
         }
     }
 
@@ -77,6 +82,7 @@ final class BatchUploader implements AutoCloseable {
 
     @Override
     public void close() {
+        retries.stopRetries();
         batchTasks.close();
         largeFileTasks.close();
     }
@@ -116,41 +122,97 @@ final class BatchUploader implements AutoCloseable {
             blobs.add(new Blob(Digest.compute(content), content, item.callback));
         }
         Set<Digest> savedDigests = findSavedDigests(blobs);
-        Map<Digest, CompletableFuture<PutResult.Saved>> uploads = new HashMap<>();
+        Map<Digest, List<Blob>> unsavedBlobs = new LinkedHashMap<>();
         for (Blob blob : blobs) {
-            if (!savedDigests.contains(blob.digest) && !uploads.containsKey(blob.digest)) {
-                uploads.put(blob.digest, startUpload(blob));
+            if (savedDigests.contains(blob.digest)) {
+                blob.callback.accept(new SavedFile(blob.digest, blob.content.length, true));
+            } else {
+                unsavedBlobs
+                        .computeIfAbsent(blob.digest, _ -> new ArrayList<>())
+                        .add(blob);
             }
         }
-        for (Blob blob : blobs) {
-            CompletableFuture<PutResult.Saved> upload = uploads.get(blob.digest);
-            blob.callback.accept(
-                    upload == null ? new SavedFile(blob.digest, blob.content.length, true) : awaitUpload(upload));
+        runWithRetries(() -> {
+            uploadBlobs(unsavedBlobs);
+            return unsavedBlobs;
+        });
+    }
+
+    private SavedFile uploadLargeFile(Path file) throws IOException {
+        PutResult.Saved saved = runWithRetries(() -> client.put(file));
+        retries.recordSuccess();
+        return convertResult(saved);
+    }
+
+    private <T> T runWithRetries(RetryPolicy.Operation<T> operation) throws IOException {
+        try {
+            return retries.runWithRetries(operation);
+        } catch (RuntimeException e) {
+            finalFailure = e;
+            retries.stopRetries();
+            throw e;
         }
     }
 
-    private CompletableFuture<PutResult.Saved> startUpload(Blob blob) throws InterruptedIOException {
-        int byteCount = blob.content.length;
-        window.acquireBytes(byteCount);
-        Throwable failure = uploadFailure;
+    /**
+     * Removes the entries that it saves from {@code unsavedBlobs}. After a failure it starts no further write, and throws that failure
+     * once the others have ended.
+     */
+    private void uploadBlobs(Map<Digest, List<Blob>> unsavedBlobs) throws InterruptedIOException {
+        AtomicBoolean hasFailed = new AtomicBoolean();
+        List<CompletableFuture<PutResult.Saved>> uploads = new ArrayList<>();
+        for (List<Blob> duplicates : unsavedBlobs.values()) {
+            Blob blob = duplicates.getFirst();
+            window.acquireBytes(blob.content.length);
+            RuntimeException failure = finalFailure;
+            if (failure != null || hasFailed.get()) {
+                window.releaseFailedBytes(blob.content.length);
+                if (failure != null) {
+                    uploads.add(CompletableFuture.failedFuture(failure));
+                }
+                break;
+            }
+            uploads.add(startUpload(blob, hasFailed));
+        }
+        RuntimeException failure = null;
+        for (CompletableFuture<PutResult.Saved> upload : uploads) {
+            try {
+                SavedFile saved = awaitUpload(upload);
+                Objects.requireNonNull(unsavedBlobs.remove(saved.digest()))
+                        .forEach(blob -> blob.callback.accept(saved));
+            } catch (OperationFailedException e) {
+                if (!RetryPolicy.isTransient(e)) {
+                    throw e;
+                }
+                failure = Objects.requireNonNullElse(failure, e);
+            }
+        }
+        if (failure != null) {
+            throw failure;
+        }
+    }
+
+    /** The caller has acquired the bytes of {@code blob} from the window. */
+    private CompletableFuture<PutResult.Saved> startUpload(Blob blob, AtomicBoolean hasFailed) {
         CompletableFuture<PutResult.Saved> upload;
         try {
-            upload = failure == null
-                    ? client.putAsync(blob.digest, blob.content)
-                    : CompletableFuture.failedFuture(failure);
+            upload = client.putAsync(blob.digest, blob.content);
         } catch (RuntimeException e) {
             upload = CompletableFuture.failedFuture(e);
         }
         return upload.whenComplete((saved, error) -> {
-            if (error != null) {
-                uploadFailure = error;
+            if (error == null) {
+                retries.recordSuccess();
+                window.releaseBytes(blob.content.length, !saved.wasAlreadySaved());
+            } else {
+                hasFailed.set(true);
+                window.releaseFailedBytes(blob.content.length);
             }
-            window.releaseBytes(byteCount, error == null && !saved.wasAlreadySaved());
         });
     }
 
     /** Checks only inline blobs, since the write of a larger one sends its digest first anyway. */
-    private Set<Digest> findSavedDigests(List<Blob> blobs) {
+    private Set<Digest> findSavedDigests(List<Blob> blobs) throws IOException {
         Set<Digest> digests = new HashSet<>();
         blobs.stream()
                 .filter(blob -> blob.content.length <= Limits.MAX_INLINE_BYTES)
@@ -159,7 +221,11 @@ final class BatchUploader implements AutoCloseable {
         if (digests.size() <= 1) {
             return Set.of();
         }
-        client.findMissing(List.copyOf(digests), evidence).missing().forEach(digests::remove);
+        ExistenceResult.Checked checked = runWithRetries(() -> client.findMissing(List.copyOf(digests), evidence));
+        if (checked.undecided().size() < digests.size()) {
+            retries.recordSuccess();
+        }
+        checked.missing().forEach(digests::remove);
         return digests;
     }
 

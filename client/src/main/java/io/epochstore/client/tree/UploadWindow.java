@@ -13,6 +13,9 @@ public final class UploadWindow {
     private static final long MIN_LIMIT_BYTES = 1 << 20;
     private static final double DECAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** A smaller write counts as this size, since it is limited by the nodes' request rate and not by the link. */
+    private static final int MIN_WRITE_BYTES = 4 << 10;
+
     /** A blob that was already saved says nothing about the link, and raises the limit by no more than this. */
     private static final long MAX_UNTESTED_BYTES = 8 << 20;
 
@@ -26,10 +29,10 @@ public final class UploadWindow {
     public void acquireBytes(int byteCount) throws InterruptedIOException {
         lock.lock();
         try {
-            while (usedBytes > 0 && usedBytes + byteCount > MIN_LIMIT_BYTES + decayRecentBytes()) {
+            while (usedBytes > 0 && usedBytes + computeCost(byteCount) > MIN_LIMIT_BYTES + decayRecentBytes()) {
                 released.await();
             }
-            usedBytes += byteCount;
+            usedBytes += computeCost(byteCount);
         } catch (InterruptedException e) {
             throw TaskGroup.convertInterrupt();
         } finally {
@@ -41,14 +44,29 @@ public final class UploadWindow {
     public void releaseBytes(int byteCount, boolean wasSent) {
         lock.lock();
         try {
-            usedBytes -= byteCount;
+            usedBytes -= computeCost(byteCount);
             if (decayRecentBytes() < MAX_UNTESTED_BYTES || wasSent) {
-                recentBytes += byteCount;
+                recentBytes += computeCost(byteCount);
             }
             released.signalAll();
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Ends a write that has failed or was not started, which does not raise the limit. */
+    void releaseFailedBytes(int byteCount) {
+        lock.lock();
+        try {
+            usedBytes -= computeCost(byteCount);
+            released.signalAll();
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private static int computeCost(int byteCount) {
+        return Math.max(byteCount, MIN_WRITE_BYTES);
     }
 
     private double decayRecentBytes() {

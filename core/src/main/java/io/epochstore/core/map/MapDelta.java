@@ -6,7 +6,7 @@ import io.epochstore.core.codec.CompressedCodec;
 import io.epochstore.core.codec.NestedCodec;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.settings.Settings;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -94,16 +94,18 @@ public record MapDelta(
         if (changes.isEmpty()) {
             return map.assignments();
         }
-        Assignment[] assignments = map.assignments().toArray(new Assignment[map.getPartitionCount()]);
+        // A copy into a typed array would load every assignment into the CPU's cache, to check its class.
+        List<Assignment> assignments = new ArrayList<>(
+                map.hasPlacement() ? map.assignments() : Collections.nCopies(map.getPartitionCount(), null));
         for (Change change : changes) {
-            if (change.partition() < 0 || change.partition() >= assignments.length) {
+            if (change.partition() < 0 || change.partition() >= assignments.size()) {
                 throw new IllegalArgumentException("%s has no partition=%d".formatted(map, change.partition()));
             }
-            assignments[change.partition()] = change.assignment();
+            assignments.set(change.partition(), change.assignment());
         }
-        if (!map.hasPlacement() && Arrays.asList(assignments).contains(null)) {
+        if (!map.hasPlacement() && assignments.contains(null)) {
             throw new IllegalArgumentException("the first placement, of epoch=%d, omits a partition".formatted(epoch));
         }
-        return List.of(assignments);
+        return List.copyOf(assignments);
     }
 }

@@ -1,6 +1,8 @@
 package io.epochstore.core.map;
 
 import io.epochstore.core.Limits;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +29,21 @@ public final class MapValidation {
                         || (previous.hasPlacement() && !map.hasPlacement()))) {
             throw new IllegalArgumentException("%s is not of the same cluster as %s".formatted(map, previous));
         }
-        List<Assignment> checked =
+        // Without an element type, a comparison needs no cast, which would load every assignment into the CPU's cache.
+        List<?> assignments = map.assignments();
+        List<?> checked =
                 previous != null && previous.nodes().stream().allMatch(node -> map.findNode(node.id()) != null)
                         ? previous.assignments()
                         : List.of();
-        if (checked == map.assignments()) {
+        if (checked == assignments) {
             return;
         }
-        for (int partition = 0; partition < map.assignments().size(); partition++) {
-            if (checked.isEmpty() || checked.get(partition) != map.getAssignment(partition)) {
-                checkAssignment(map, partition);
+        IntObjectMap<NodeInfo> nodesById =
+                new IntObjectHashMap<>(4 * map.nodes().size());
+        map.nodes().forEach(node -> nodesById.put(node.id(), node));
+        for (int partition = 0; partition < assignments.size(); partition++) {
+            if (checked.isEmpty() || checked.get(partition) != assignments.get(partition)) {
+                checkAssignment(map, partition, nodesById);
             }
         }
     }
@@ -95,24 +102,35 @@ public final class MapValidation {
                 && namespace.openGeneration() <= map.epoch();
     }
 
-    private static void checkAssignment(ClusterMap map, int partition) {
+    private static void checkAssignment(ClusterMap map, int partition, IntObjectMap<NodeInfo> nodesById) {
         Assignment assignment = map.getAssignment(partition);
         ReplicaSet set = assignment.current();
         if (set.nodeId0() == set.nodeId1() || set.nodeId0() == set.nodeId2() || set.nodeId1() == set.nodeId2()) {
             throw new IllegalArgumentException(
                     "partition=%d has the repeated members %s".formatted(partition, set.listNodeIds()));
         }
-        checkNodesExist(map, assignment.listAssignedNodeIds());
-        checkNodesExist(map, assignment.formerHolderIds());
-        checkNodesExist(
-                map, assignment.syncedEpochs().stream().map(SyncedEpoch::nodeId).toList());
+        checkMembersExist(map, set, nodesById);
+        // Indexed loops, since every process checks thousands of assignments at a large epoch, on its event loop.
+        for (int index = 0; index < assignment.previous().size(); index++) {
+            checkMembersExist(map, assignment.previous().get(index), nodesById);
+        }
+        for (int index = 0; index < assignment.formerHolderIds().size(); index++) {
+            checkNodeExists(map, assignment.formerHolderIds().get(index), nodesById);
+        }
+        for (int index = 0; index < assignment.syncedEpochs().size(); index++) {
+            checkNodeExists(map, assignment.syncedEpochs().get(index).nodeId(), nodesById);
+        }
     }
 
-    private static void checkNodesExist(ClusterMap map, List<Integer> nodeIds) {
-        for (int nodeId : nodeIds) {
-            if (map.findNode(nodeId) == null) {
-                throw new IllegalArgumentException("%s lacks the assigned nodeId=%d".formatted(map, nodeId));
-            }
+    private static void checkMembersExist(ClusterMap map, ReplicaSet set, IntObjectMap<NodeInfo> nodesById) {
+        for (int index = 0; index < ReplicaSet.SIZE; index++) {
+            checkNodeExists(map, set.getNodeId(index), nodesById);
+        }
+    }
+
+    private static void checkNodeExists(ClusterMap map, int nodeId, IntObjectMap<NodeInfo> nodesById) {
+        if (!nodesById.containsKey(nodeId)) {
+            throw new IllegalArgumentException("%s lacks the assigned nodeId=%d".formatted(map, nodeId));
         }
     }
 }

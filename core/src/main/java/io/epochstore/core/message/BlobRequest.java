@@ -253,7 +253,7 @@ public sealed interface BlobRequest extends Request {
     }
 
     /**
-     * Asks for the node's copies of up to {@link Limits#MAX_MESSAGE_DIGESTS} blobs, in any namespace, for an operator. It renews and
+     * Asks for the node's copies of up to {@link Limits#MAX_MESSAGE_DIGESTS} blobs, in any namespace, and their sizes. It renews and
      * acknowledges nothing. Answered by {@link Response.CopyStates}.
      */
     @Tag(43)

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * Linux, and this class has none elsewhere. See {@code journal/tls.md}.
  */
 public final class ThreadPriority {
-    private static final CFunction SET_PRIORITY = new CFunction("setpriority");
     private static final CFunction SET_SCHEDULER = new CFunction("sched_setscheduler");
     private static final CFunction SYSCALL = new CFunction("syscall");
     private static final int SYS_SCHED_SETATTR = System.getProperty("os.arch").equals("aarch64") ? 274 : 314;
@@ -27,12 +26,8 @@ public final class ThreadPriority {
     private static final int SCHED_OTHER = 0;
     private static final long SCHED_FLAG_RESET_ON_FORK = 1;
     private static final long SHORT_SLICE_NANOS = 300_000;
-    private static final int PRIO_PROCESS = 0;
     private static final int SCHED_IDLE = 5;
     private static final int CALLING_THREAD = 0;
-
-    /** Such a thread still gets a tenth of a CPU that it shares with a busy loop. */
-    private static final int NICE_VALUE = 10;
 
     /**
      * Gives such a thread only the CPU time that no other needs, which about halves the p99 of small requests beside transfers that
@@ -46,12 +41,10 @@ public final class ThreadPriority {
 
     private ThreadPriority() {}
 
-    /** Cannot be undone, and the threads that this one starts inherit it. */
+    /** Only the {@link StarvationGuard} suspends it. The threads that this one starts inherit it. */
     public static void lowerCurrentThread() {
         YIELD_PACER.set(new YieldPacer(System.nanoTime()));
-        if (SET_PRIORITY.isSupported()) {
-            SET_PRIORITY.call(PRIO_PROCESS, CALLING_THREAD, NICE_VALUE, 0, 0);
-        }
+        StarvationGuard.SHARED.addCurrentThread();
         if (USES_IDLE_POLICY && SET_SCHEDULER.isSupported()) {
             try (Arena arena = Arena.ofConfined()) {
                 // A struct sched_param with the priority 0, which this policy requires.
@@ -94,7 +87,7 @@ public final class ThreadPriority {
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on it.
     public static void yieldCpu() {
         YieldPacer pacer = YIELD_PACER.get();
-        if (pacer == null) {
+        if (pacer == null || StarvationGuard.SHARED.isLowPrioritySuspended()) {
             return;
         }
         long startNanos = System.nanoTime();

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.ledger.planner.NodeObservation;
@@ -41,6 +42,12 @@ final class ReportBatcher {
 
     /** 1.5 s at 250 nodes. Each batch also lets the next moves start. See {@code journal/fleet-runs.md}. */
     private static final int EPOCH_SPACINGS_PER_PAUSE = 12;
+
+    /**
+     * A node visits each of its partitions at every epoch. With tens of thousands, epochs every 500 ms leave its loop no time to sync.
+     * See {@code journal/many-partition-drain.md}.
+     */
+    private static final long PAUSE_MICROS_PER_NODE_PARTITION = 80;
 
     /** Bounds the log entry and the map delta. Nodes repeat the reports that a batch leaves out. */
     private static final int MAX_BATCH_REPORTS = 65_536;
@@ -148,7 +155,11 @@ final class ReportBatcher {
         long loadMicros =
                 Math.min((long) (requestsPerSecond * PAUSE_MICROS_PER_REQUEST_PER_SECOND), MAX_LOAD_PAUSE_MICROS);
         long spacingMicros = TimeUnit.NANOSECONDS.toMicros(EPOCH_SPACINGS_PER_PAUSE * ledger.getEpochSpacingNanos());
-        long pauseMicros = Math.max(RETRIES_PER_PAUSE * retryMicros, spacingMicros);
+        long partitionMicros = PAUSE_MICROS_PER_NODE_PARTITION
+                * ReplicaSet.SIZE
+                * ledger.getMap().getPartitionCount()
+                / Math.max(1, ledger.getMap().nodes().size());
+        long pauseMicros = Math.max(RETRIES_PER_PAUSE * retryMicros, Math.max(spacingMicros, partitionMicros));
         return TimeUnit.MICROSECONDS.toNanos(Math.clamp(pauseMicros, loadMicros, MAX_PAUSE_MICROS));
     }
 }

@@ -165,9 +165,14 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     }
 
     CoordinatorFixture(int nodeCount, int rackCount, int clusterVersion) {
+        this(nodeCount, rackCount, clusterVersion, 7);
+    }
+
+    CoordinatorFixture(int nodeCount, int rackCount, int clusterVersion, int partitionBits) {
         this.rackCount = rackCount;
         Transition initialization = StateMachine.applyCommand(
-                state, new Command.Initialize(0, LedgerFixture.CLUSTER_ID, 7, Settings.DEFAULTS, clusterVersion));
+                state,
+                new Command.Initialize(0, LedgerFixture.CLUSTER_ID, partitionBits, Settings.DEFAULTS, clusterVersion));
         state = initialization.state();
         coordinator.acceptTransition(++appliedIndex, initialization);
         coordinator.start();

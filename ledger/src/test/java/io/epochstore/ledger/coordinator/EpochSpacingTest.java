@@ -3,6 +3,7 @@ package io.epochstore.ledger.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.map.OperationType;
+import io.epochstore.ledger.LedgerFixture;
 import io.epochstore.ledger.state.Command;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -67,10 +68,18 @@ class EpochSpacingTest {
         assertReportSpacing(expectedMillis);
     }
 
+    @Test
+    void spacesReportsByThePartitionsOfANode() {
+        fixture = new CoordinatorFixture(4, 4, LedgerFixture.CLUSTER_VERSION, 14);
+        fixture.runSeconds(1);
+
+        assertReportSpacing(983); // 12,288 partitions, at 80 microseconds each.
+    }
+
     private void assertReportSpacing(long expectedMillis) {
         fixture.appendedCommands.clear();
-        for (int number = 2; number <= 40; number++) {
-            fixture.restartNode("node-" + number);
+        for (int index = 1; index < 40; index++) {
+            fixture.restartNode("node-" + (1 + index % fixture.nodes.size()));
             fixture.runSeconds(0.25);
         }
 

@@ -1,6 +1,7 @@
 package io.epochstore.node.grpc;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.epochstore.client.Evidence;
 import io.epochstore.client.GetResult;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
@@ -74,6 +75,8 @@ record BatchHandler(BlobService service, CheckQueue checks) {
                         .filter(blob -> !blob.isEmptyBlob())
                         .map(BlobId::digest)
                         .toList(),
+                Evidence.CONTENT,
+                call::isEnded,
                 savedSizes -> {
                     var response = FindMissingBlobsResponse.newBuilder();
                     IntStream.range(0, blobs.size())

@@ -16,6 +16,7 @@ import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.process.StarvationGuard;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.replica.GatewayTraffic;
 import io.epochstore.node.replica.HotBlobCache;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -183,6 +185,7 @@ public final class BlobService {
      * {@link ProtocolClient#getRange}.
      */
     public void readBytes(Digest digest, long maxLength, Consumer<GetResult> callback) {
+        recordBulkWork();
         Payload cachedContent = findSmallBlob(digest, new ByteRange(0, maxLength));
         if (cachedContent != null) {
             int size = cachedContent.getLength();
@@ -240,7 +243,15 @@ public final class BlobService {
 
     /** See {@link ProtocolClient#findMissing(List, Evidence, Consumer)}. */
     public void findMissing(List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
-        checkMemory.runCheck(digests.size(), onResult -> client.findMissing(digests, evidence, onResult), callback);
+        findMissing(digests, evidence, () -> false, callback);
+    }
+
+    /** See {@link ProtocolClient#findMissing(List, Evidence, BooleanSupplier, Consumer)}. */
+    void findMissing(
+            List<Digest> digests, Evidence evidence, BooleanSupplier isCancelled, Consumer<ExistenceResult> callback) {
+        recordBulkWork();
+        checkMemory.runCheck(
+                digests.size(), onResult -> client.findMissing(digests, evidence, isCancelled, onResult), callback);
     }
 
     /**
@@ -249,11 +260,13 @@ public final class BlobService {
      * @param expectedSize the size that the client or a tree states, or {@link Download#UNKNOWN_SIZE}. Only the speed depends on it
      */
     public Download createDownload(Digest digest, ByteRange range, long expectedSize, Download.Listener listener) {
+        recordBulkWork();
         return new Download(this, digest, range, expectedSize, listener);
     }
 
     /** Returns an upload that has not started, for content that arrives in pieces. */
     public Upload createUpload(UploadRequest request, Upload.Listener listener) {
+        recordBulkWork();
         return new Upload(this, request, listener);
     }
 
@@ -270,6 +283,7 @@ public final class BlobService {
     }
 
     void startWrite(UploadRequest request, Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        recordBulkWork();
         if (request.epoch() == null) {
             client.put(digest, source, callback);
         } else {
@@ -287,5 +301,11 @@ public final class BlobService {
 
     void releaseStreamingSlot() {
         streamingSlots.release();
+    }
+
+    private void recordBulkWork() {
+        if (isBulk) {
+            StarvationGuard.SHARED.recordTransfer();
+        }
     }
 }

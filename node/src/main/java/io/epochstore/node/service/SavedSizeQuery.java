@@ -11,11 +11,18 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** An existence check for the protocols that name a blob by its digest and its size, and cannot read it by another size. */
 public final class SavedSizeQuery {
     private static final int MAX_CONCURRENT_READ_COUNT = 256;
+
+    /** A read fails over sooner than a batch times out, so the sizes of fewer blobs are only read. */
+    static final int MIN_BATCHED_DIGEST_COUNT = 257;
+
+    /** Small enough that neither this loop nor a replica's is occupied for long. */
+    static final int BATCH_DIGEST_COUNT = 2048;
 
     private final BlobService service;
     private final Consumer<Map<Digest, Long>> onResult;
@@ -42,15 +49,42 @@ public final class SavedSizeQuery {
             Evidence evidence,
             Consumer<Map<Digest, Long>> onResult,
             Consumer<Failed> onFailure) {
-        service.findMissing(digests, evidence, result -> {
+        findSavedSizes(service, digests, evidence, () -> false, onResult, onFailure);
+    }
+
+    /** As the other method. Once {@code isCancelled} holds, it ends early, with only some of the sizes. */
+    public static void findSavedSizes(
+            BlobService service,
+            List<Digest> digests,
+            Evidence evidence,
+            BooleanSupplier isCancelled,
+            Consumer<Map<Digest, Long>> onResult,
+            Consumer<Failed> onFailure) {
+        service.findMissing(digests, evidence, isCancelled, result -> {
             switch (result) {
+                case ExistenceResult.Checked _ when isCancelled.getAsBoolean() -> onResult.accept(Map.of());
                 case ExistenceResult.Checked checked -> {
                     Set<Digest> savedDigests = new LinkedHashSet<>(digests);
                     checked.missing().forEach(savedDigests::remove);
-                    new SavedSizeQuery(service, onResult).readSizes(savedDigests.iterator());
+                    new SavedSizeQuery(service, onResult).findSizes(List.copyOf(savedDigests), 0);
                 }
                 case Failed failure -> onFailure.accept(failure);
             }
+        });
+    }
+
+    /** Looks up the sizes from {@code startIndex} in batches, and then reads those that the batches have omitted. */
+    private void findSizes(List<Digest> digests, int startIndex) {
+        if (digests.size() < MIN_BATCHED_DIGEST_COUNT || startIndex == digests.size()) {
+            readSizes(digests.stream()
+                    .filter(digest -> !sizes.containsKey(digest))
+                    .iterator());
+            return;
+        }
+        int endIndex = Math.min(startIndex + BATCH_DIGEST_COUNT, digests.size());
+        service.client.findSizes(digests.subList(startIndex, endIndex), batchSizes -> {
+            sizes.putAll(batchSizes);
+            findSizes(digests, endIndex);
         });
     }
 

@@ -43,8 +43,8 @@ final class CopyVerifier {
 
     /** A copy that is still damaged costs one chunk to confirm. The rest is charged only if it turns out intact. */
     private long getDeferredChargeBytes(LogPage.Entry entry) {
-        return store.getCopyState(entry.digest()) == CopyState.DAMAGED
-                ? Math.max(0, entry.size() - Limits.CHUNK_BYTES)
+        return entry.size() > Limits.CHUNK_BYTES && store.getCopyState(entry.digest()) == CopyState.DAMAGED
+                ? entry.size() - Limits.CHUNK_BYTES
                 : 0;
     }
 

@@ -44,6 +44,7 @@ import org.apache.ratis.protocol.exceptions.SetConfigurationException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ConfigurationTracker;
 import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.AtomicRaftStorage;
@@ -101,6 +102,7 @@ public final class RatisReplica implements Closeable {
         division = server.getDivision(groupId);
         ElectionTimeouts.installInto(division, rpc::getRoundTrip);
         ElectionAdapter.installInto(division);
+        ConfigurationTracker.installInto(division);
         AtomicRaftStorage.installInto(
                 division,
                 storageDirectory.resolve(identity.clusterId().toString()),

@@ -33,6 +33,7 @@ import org.apache.ratis.rpc.RpcType;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerRpc;
 import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.impl.ConfigurationTracker;
 import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.leader.FollowerInfo;
 import org.apache.ratis.server.leader.LeaderState;
@@ -134,7 +135,8 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
             return server.appendEntries(request);
         }
         synchronized (logWriteLock) {
-            return server.appendEntries(request);
+            return ConfigurationTracker.appendEntries(
+                    RatisTypes.getDivision(server, request.getServerRequest()), request);
         }
     }
 

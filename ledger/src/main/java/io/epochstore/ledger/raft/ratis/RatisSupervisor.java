@@ -86,7 +86,7 @@ public final class RatisSupervisor {
     }
 
     /**
-     * A removed follower never receives the configuration without it. Only a leader's is final, and one that has this member's
+     * A removed follower may or may not have received the configuration without it. Only a leader's is final, and one that has this member's
      * address with another disk is about to swap this one in.
      */
     private boolean isExcludedByLeader() {
@@ -98,7 +98,7 @@ public final class RatisSupervisor {
                 .toList();
         return statuses.stream()
                 .filter(status -> status.isLeader()
-                        && status.voterSet().version() > replica.getVoterSet().version()
+                        && status.voterSet().version() >= replica.getVoterSet().version()
                         && status.lastEntry().compareTo(replica.getLastEntry()) > 0)
                 .anyMatch(status -> status.voterSet().listAllVoters().stream().noneMatch(this::hasOwnAddress));
     }

@@ -39,6 +39,7 @@ import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.impl.ConfigurationTracker;
 import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -287,6 +288,7 @@ public final class InMemoryGroup implements AutoCloseable {
             ElectionTimeouts.installInto(server.getDivision(groupId), rpc::getRoundTrip);
         }
         ElectionAdapter.installInto(server.getDivision(groupId));
+        ConfigurationTracker.installInto(server.getDivision(groupId));
         MemberCallHandler.Service service = call -> rpc.handleCall(server, (MemberRequest.CallRatis) call);
         handlers.put(voter.name(), new MemberCallHandler(loop, Thread::startVirtualThread, service));
         return server;

@@ -49,6 +49,7 @@ import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.impl.ConfigurationTracker;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -106,6 +107,7 @@ class MemberLifeCycleTest {
                 .setParameters(RatisRpcType.createParameters(rpc))
                 .setStateMachine(new BaseStateMachine())
                 .build()) {
+            ConfigurationTracker.installInto(server.getDivision(groupId));
             server.start();
             DivisionInfo info = server.getDivision(groupId).getInfo();
 
@@ -147,6 +149,49 @@ class MemberLifeCycleTest {
             replica.handleCall(createAppend(TERM + 1, 1, List.of(replacement)));
 
             assertKeepsRunning(replica);
+        }
+    }
+
+    @Test
+    void adoptsTheVotersOfAnAppendThatTruncatesItsLog() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            replica.handleCall(createAppend(TERM, 1, List.of(createConfigurationEntry(1, List.of(leader, member)))));
+            LogEntryProto replacement = createConfigurationEntry(1, List.of(leader, member, peer)).toBuilder()
+                    .setTerm(TERM + 1)
+                    .build();
+
+            replica.handleCall(createAppend(TERM + 1, 1, List.of(replacement)));
+
+            assertThat(getDivision(replica).getRaftConf().getCurrentPeers()).hasSize(3);
+        }
+    }
+
+    @Test
+    void dropsTheVotersOfATruncatedEntry() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            replica.handleCall(
+                    createAppend(TERM, 1, List.of(createConfigurationEntry(1, List.of(leader, member, peer)))));
+            LogEntryProto.Builder replacement =
+                    LogEntryProto.newBuilder().setTerm(TERM + 1).setIndex(1);
+            replacement.getMetadataEntryBuilder().setCommitIndex(0);
+
+            replica.handleCall(createAppend(TERM + 1, 1, List.of(replacement.build())));
+
+            assertThat(getDivision(replica).getRaftConf().getCurrentPeers()).hasSize(2);
+        }
+    }
+
+    @Test
+    void keepsTheVotersOfALaterEntryWhenAnAppendIsRepeated() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            LogEntryProto first = createConfigurationEntry(1, List.of(leader, member));
+            LogEntryProto second = createConfigurationEntry(2, List.of(leader, member, peer));
+            replica.handleCall(createAppend(TERM, 1, List.of(first, second)));
+
+            replica.handleCall(createAppend(TERM, 1, List.of(first)));
+
+            assertThat(replica.getLastEntry()).isEqualTo(new EntryId(TERM, 2));
+            assertThat(getDivision(replica).getRaftConf().getCurrentPeers()).hasSize(3);
         }
     }
 

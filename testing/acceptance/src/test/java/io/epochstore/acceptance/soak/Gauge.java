@@ -14,7 +14,9 @@ enum Gauge {
     /** The data directory's allocated space less the content of its blobs. For a ledger member, all of it. */
     DISK_OVERHEAD_KIB(24 << 10, 256 << 10),
     RECLAIMABLE_KIB(16 << 10, 192 << 10),
-    /** Copies beyond 3 of each saved blob, per thousand of all copies. */
+    /** The index's memory less 75 bytes for each copy, which the claims of expired blobs would raise. */
+    INDEX_OVERHEAD_KIB(256, 1 << 10),
+    /** Copies beyond 3 of each retained blob, per thousand of all copies. */
     SURPLUS_COPIES_PERMILLE(10, 150),
     UNSETTLED_PARTITIONS(0, 8),
     /** The longest list of previous replica sets that a partition had in any epoch since the last sample. */

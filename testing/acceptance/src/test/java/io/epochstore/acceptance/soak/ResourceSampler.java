@@ -19,6 +19,8 @@ import java.util.stream.Stream;
 
 /** Samples the gauges, from outside the process where the operating system knows them. Prints every sample. */
 final class ResourceSampler {
+    private static final int INDEX_BYTES_PER_COPY = 75;
+
     private final ClusterFixture fixture;
     private final LoadedCluster cluster;
     private final Map<String, Series> seriesByKey = new LinkedHashMap<>();
@@ -37,12 +39,13 @@ final class ResourceSampler {
         return seriesByKey.values();
     }
 
-    void sampleCluster() {
+    /** {@code expiringBlobCount} is the number of retained blobs besides those of the cluster's load. */
+    void sampleCluster(long expiringBlobCount) {
         long copyCount = cluster.admin().listNodes().stream()
                 .filter(node -> node.state() != NodeState.RETIRED)
                 .mapToLong(NodeStatus::blobCount)
                 .sum();
-        long surplusCount = copyCount - 3L * cluster.load().listSavedBlobs().size();
+        long surplusCount = copyCount - 3 * (cluster.load().listSavedBlobs().size() + expiringBlobCount);
         addSample("cluster", Gauge.SURPLUS_COPIES_PERMILLE, 1000 * surplusCount / copyCount);
         addSample(
                 "cluster",
@@ -59,6 +62,9 @@ final class ResourceSampler {
                 name,
                 Gauge.RECLAIMABLE_KIB,
                 extractNumber(metrics, "^epochstore_node_reclaimable_bytes\\S* (\\S+)") >> 10);
+        long indexBytes = extractNumber(metrics, "^epochstore_node_index_bytes\\S* (\\S+)");
+        long copyCount = extractNumber(metrics, "^epochstore_node_blobs\\S* (\\S+)");
+        addSample(name, Gauge.INDEX_OVERHEAD_KIB, (indexBytes - INDEX_BYTES_PER_COPY * copyCount) >> 10);
     }
 
     void sampleProcess(String name, long contentBytes) throws IOException {
