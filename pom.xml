@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.epochstore</groupId>
   <artifactId>epochstore-parent</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Epochstore</name>
   <description>A replicated, content-addressed blob store.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochstore-example</artifactId>
   <description>A program that uses the Java client.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.epochstore</groupId>
     <artifactId>epochstore-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>epochstore-ledger</artifactId>
   <description>The replicated ledger: state machine, planner, failure decisions, Raft and the admin API.</description>
@@ -75,9 +75,9 @@
   </dependencies>
 
   <profiles>
-    <!-- Repeats the deterministic tests with the rules of cluster version 3, unless -Dtest selects tests. -->
+    <!-- Repeats the deterministic tests with the rules of cluster version 4, unless -Dtest selects tests. -->
     <profile>
-      <id>cluster-version-3</id>
+      <id>cluster-version-4</id>
       <activation>
         <property>
           <name>!test</name>
@@ -89,7 +89,7 @@
             <artifactId>maven-surefire-plugin</artifactId>
             <executions>
               <execution>
-                <id>cluster-version-3</id>
+                <id>cluster-version-4</id>
                 <goals>
                   <goal>test</goal>
                 </goals>
@@ -99,10 +99,10 @@
                     <include>**/planner/*Test.java</include>
                     <include>**/state/*Test.java</include>
                   </includes>
-                  <excludedGroups>version4</excludedGroups>
-                  <reportNameSuffix>version3</reportNameSuffix>
+                  <excludedGroups>version5</excludedGroups>
+                  <reportNameSuffix>version4</reportNameSuffix>
                   <systemPropertyVariables>
-                    <ledger.clusterVersion>3</ledger.clusterVersion>
+                    <ledger.clusterVersion>4</ledger.clusterVersion>
                   </systemPropertyVariables>
                 </configuration>
               </execution>

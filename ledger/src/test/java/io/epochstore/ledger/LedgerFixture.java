@@ -64,7 +64,7 @@ public final class LedgerFixture {
     public static final UUID CLUSTER_ID = new UUID(1, 1);
     public static final long CAPACITY_BYTES = 1L << 40;
 
-    /** The fixtures' default. A second execution in pom.xml sets the previous version, without the tests tagged "version4". */
+    /** The fixtures' default. A second execution in pom.xml sets the previous version, without the tests tagged "version5". */
     public static final int CLUSTER_VERSION =
             Integer.getInteger("ledger.clusterVersion", ProcessVersion.CURRENT.maxVersion());
 

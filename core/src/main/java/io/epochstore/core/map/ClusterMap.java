@@ -77,6 +77,11 @@ public record ClusterMap(
         return clusterVersion >= 4;
     }
 
+    /** Whether the cluster has committed version 5. Until then, processes of release 0.4.0 may run, and apply the same log. */
+    public boolean hasVersion5Rules() {
+        return clusterVersion >= 5;
+    }
+
     public boolean hasPlacement() {
         return !assignments.isEmpty();
     }

@@ -8,14 +8,14 @@ package io.epochstore.core.version;
  *     every older version.
  */
 public record ProcessVersion(String release, int minVersion, int maxVersion) {
-    public static final ProcessVersion CURRENT = new ProcessVersion("0.4.0", 3, 4);
+    public static final ProcessVersion CURRENT = new ProcessVersion("0.5.0", 4, 5);
 
     /** Stands for a process that reports no version. */
     public static final ProcessVersion FIRST = new ProcessVersion("0.1.0", 1, 1);
 
     /** Ends the refusal of a server or cluster whose version is below {@code CURRENT.minVersion}. */
     public static final String UPGRADE_STEP =
-            "a rolling upgrade starts from release 0.3.0 after `epochstore upgrade commit 3`;"
+            "a rolling upgrade starts from release 0.4.0 after `epochstore upgrade commit 4`;"
                     + " from anything older, stop all servers and start them with the new release (docs/upgrades.md)";
 
     public boolean supportsVersion(int version) {

@@ -76,6 +76,10 @@ final class Draft {
         return base.map().hasVersion4Rules();
     }
 
+    boolean hasVersion5Rules() {
+        return base.map().hasVersion5Rules();
+    }
+
     /** Returns 0 before the first placement. */
     int getPartitionCount() {
         return base.map().assignments().size();

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -42,7 +41,6 @@ class MaintenanceVerificationTest {
     }
 
     @Test
-    @Tag("version4")
     void requestOverridesTheAgeUntilTheResumeAndTheHistoryRecordsIt() {
         LedgerFixture fixture = LedgerFixture.createCluster(3, 3);
         fixture.applyCommand(

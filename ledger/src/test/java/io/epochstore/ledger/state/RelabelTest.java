@@ -18,12 +18,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.assertj.core.data.Offset;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-@Tag("version4")
 class RelabelTest {
     /** node-1 is in rack-0, on host-0. */
     private final LedgerFixture fixture = LedgerFixture.createCluster(12, 4);
