@@ -266,6 +266,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [infinite-timeout-fails-operations](infinite-timeout-fails-operations.md)
 - [local-file-errors-have-wrong-types](local-file-errors-have-wrong-types.md)
 - [map-fetches-sustain-overload](map-fetches-sustain-overload.md)
+- [python-cancel-deadlocks-worker](python-cancel-deadlocks-worker.md)
 - [queued-downloads-have-no-deadline](queued-downloads-have-no-deadline.md)
 - [read-retries-sustain-overload](read-retries-sustain-overload.md)
 - [reads-fail-after-surge](reads-fail-after-surge.md)
@@ -407,6 +408,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [disk-scan-skips-records](disk-scan-skips-records.md)
 - [divergence-test-times-out](divergence-test-times-out.md)
 - [lfs-shedding-test-times-out](lfs-shedding-test-times-out.md)
+- [paused-node-answers-in-tests](paused-node-answers-in-tests.md)
 - [repair-audit-expects-oversized-backfill](repair-audit-expects-oversized-backfill.md)
 - [simulator-seed-7122694](simulator-seed-7122694.md)
 - [small-substitute-leaves-two-copies](small-substitute-leaves-two-copies.md)

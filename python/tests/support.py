@@ -8,13 +8,16 @@ import random
 import signal
 import stat
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 from epochstore import Client
+from epochstore._connections import NodeFailure
 
 LAUNCHER = os.environ.get("EPOCHSTORE_LAUNCHER") or str(Path(__file__).resolve().parents[2] / "bin/epochstore")
+TIMEOUT_SECONDS = 300
 
 
 class Cluster:
@@ -23,7 +26,9 @@ class Cluster:
 
     def run_command(self, *arguments: object) -> str:
         environment = {**os.environ, "EPOCHSTORE_DIR": str(self.directory), "LC_ALL": "C.UTF-8"}
-        return subprocess.check_output([LAUNCHER, *map(str, arguments)], env=environment, text=True)
+        return subprocess.check_output(
+            [LAUNCHER, *map(str, arguments)], env=environment, text=True, timeout=TIMEOUT_SECONDS
+        )
 
     def list_nodes(self) -> list[dict[str, Any]]:
         return json.loads((self.directory / "cluster.json").read_text())["nodes"]
@@ -41,6 +46,28 @@ class Cluster:
         nodes_by_url = {node["http_url"]: node for node in self.list_nodes()}
         return [nodes_by_url[url] for url in self.create_client()._router.get_placement().list_replicas(digest)]
 
+    def wait_until_settled(self) -> None:
+        """Waits until all nodes are up, no replica is changing, and each node's placement has the ledger's epoch."""
+        connections = self.create_client()._connections
+
+        def is_settled() -> bool:
+            try:
+                status = json.loads(self.run_command("status", "--json"))
+                urls = [node["http_url"] for node in self.list_nodes()]
+                epochs = {connections.request_json(f"{url}/v1/placement", 10)["epoch"] for url in urls}
+            except (subprocess.CalledProcessError, NodeFailure):
+                return False
+            return (
+                not status["stale"]
+                and not status["operations"]
+                and not status["unsettled_partitions"]
+                and status["min_live_copies"] >= 3
+                and status["nodes_by_health"].get("UP") == status["nodes_by_state"].get("ACTIVE") == len(urls)
+                and epochs == {status["epoch"]}
+            )
+
+        wait_until(is_settled, "the cluster to settle", 0.5)
+
 
 @contextlib.contextmanager
 def start_cluster(directory: Path, *options: str) -> Iterator[Cluster]:
@@ -57,10 +84,27 @@ def pause_nodes(nodes: list[dict[str, Any]]) -> Iterator[None]:
     try:
         for node in nodes:
             os.kill(node["pid"], signal.SIGSTOP)
+        # The signal wakes one thread, and the others keep serving requests until that one has got a CPU.
+        wait_until(lambda: all(list_thread_states(node["pid"]) == {"T"} for node in nodes), "the nodes to stop")
         yield
     finally:
         for node in nodes:
             os.kill(node["pid"], signal.SIGCONT)
+
+
+def list_thread_states(pid: int) -> set[str]:
+    states = set()
+    for thread_id in os.listdir(f"/proc/{pid}/task"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            states.add(Path(f"/proc/{pid}/task/{thread_id}/stat").read_text().rpartition(") ")[2][:1])
+    return states - {"", "Z", "X"}
+
+
+def wait_until(condition: Callable[[], object], description: str, interval_seconds: float = 0.01) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"timeout after {TIMEOUT_SECONDS} s of waiting for {description}"
+        time.sleep(interval_seconds)
 
 
 def compute_digest(content: bytes) -> str:

@@ -62,7 +62,7 @@ def test_identical_and_saved_files_are_not_uploaded(cluster, tmp_path, sent_requ
     digests = client.put_files(tmp_path / name for name in ("saved", "new", "identical"))
 
     assert digests == [compute_digest(content) for content in (saved, new, new)]
-    assert [url[-64:] for method, url, _ in sent_requests if method == "PUT"] == [digests[1]]
+    assert {url[-64:] for method, url, _ in sent_requests if method == "PUT"} == {digests[1]}
     assert client.get_blobs(digests) == [saved, new, new]
 
 
@@ -87,8 +87,8 @@ def test_requests_go_to_replicas(cluster, client, sent_requests):
 
 def test_indirect_client_uses_only_its_url(cluster, tmp_path, sent_requests):
     client = cluster.create_client(direct=False)
-    client.put_files(write_random_files(tmp_path, 100).glob("*/*"))
-    assert sum(method == "PUT" for method, _, _ in sent_requests) == 100
+    digests = client.put_files(write_random_files(tmp_path, 100).glob("*/*"))
+    assert len({url for method, url, _ in sent_requests if method == "PUT"}) == len(set(digests))
     assert all(url.startswith(cluster.list_nodes()[0]["http_url"] + "/") for _, url, _ in sent_requests)
 
 

@@ -1,12 +1,34 @@
 import os
 import signal
+from typing import Any
 
 import fsspec
 import numpy
 import pytest
-from support import compute_digest, describe_directory, pause_nodes, write_files, write_random_files
+from support import (
+    Cluster,
+    compute_digest,
+    describe_directory,
+    pause_nodes,
+    wait_until,
+    write_files,
+    write_random_files,
+)
 
-from epochstore import UnavailableError
+from epochstore import Client, UnavailableError
+
+
+@pytest.fixture(autouse=True)
+def settle_cluster(cluster: Cluster) -> None:
+    cluster.wait_until_settled()
+
+
+def find_first_replica(cluster: Cluster, client: Client, digest: str) -> dict[str, Any]:
+    """Returns the node to which the client's next request for `digest` goes."""
+    router = client._router
+    wait_until(lambda: router.get_placement().node_urls, "a placement")
+    url = router._list_candidates(digest)[0]
+    return next(node for node in cluster.list_nodes() if node["http_url"] == url)
 
 
 def create_trigger(action):
@@ -36,17 +58,21 @@ def test_unreachable_replicas_are_no_absence(cluster, client, tmp_path):
 def test_paused_replica_costs_only_time(cluster, client, sent_requests):
     content = os.urandom(100)
     digest = client.put_bytes(content)
-    url = client._router.find_replica(client._router.get_placement(), digest)
-    with pause_nodes([node for node in cluster.list_nodes() if node["http_url"] == url]):
+    node = find_first_replica(cluster, client, digest)
+    sent_requests.clear()
+    with pause_nodes([node]):
         assert client.get_bytes(digest) == content
-    assert not sent_requests[-1][1].startswith(url + "/")
+    assert any(url.startswith(node["http_url"] + "/") for _, url, _ in sent_requests)
+    assert not sent_requests[-1][1].startswith(node["http_url"] + "/")
 
 
-def test_upload_leaves_a_paused_node(cluster, client):
+def test_upload_leaves_a_paused_node(cluster, client, sent_requests):
     content = os.urandom(30_000_000)
-    url = client._router.find_replica(client._router.get_placement(), compute_digest(content))
-    with pause_nodes([node for node in cluster.list_nodes() if node["http_url"] == url]):
+    node = find_first_replica(cluster, client, compute_digest(content))
+    sent_requests.clear()
+    with pause_nodes([node]):
         assert client.get_bytes(client.put_bytes(content)) == content
+    assert any(url.startswith(node["http_url"] + "/") for _, url, _ in sent_requests)
 
 
 def test_download_continues_after_its_node_crashes(cluster, client, tmp_path, sent_requests):

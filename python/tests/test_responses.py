@@ -2,6 +2,7 @@
 
 import http.server
 import json
+import sys
 import threading
 
 import pytest
@@ -12,6 +13,13 @@ from epochstore import CheckResult, Client, DigestMismatchError, RequestError, U
 CONTENT = bytes(range(256)) * 10_000
 DIGEST = compute_digest(CONTENT)
 UNAVAILABLE = (503, {}, b'{"code": "UNAVAILABLE", "message": "absence is unproven"}')
+
+
+class MockServer(http.server.ThreadingHTTPServer):
+    def handle_error(self, *arguments: object) -> None:
+        """A client closes the connection when it refuses a response."""
+        if not isinstance(sys.exception(), ConnectionError):
+            super().handle_error(*arguments)
 
 
 @pytest.fixture
@@ -34,7 +42,7 @@ def create_client():
 
             do_HEAD = do_POST = do_GET
 
-        servers.append(http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler))
+        servers.append(MockServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=servers[-1].serve_forever, args=[0.01]).start()
         return Client(f"http://127.0.0.1:{servers[-1].server_port}", direct=False, timeout=2)
 

@@ -4,10 +4,9 @@ import select
 import signal
 import subprocess
 import sys
-import time
 
 import pytest
-from support import compute_digest, describe_directory, write_random_files
+from support import compute_digest, describe_directory, wait_until, write_random_files
 
 from epochstore import Blob, BlobNotFoundError, FileEntry, _transfers, _workers
 from epochstore._tree_format import encode_directory
@@ -18,6 +17,7 @@ SCRIPT_START = """
 import json, os, signal, socket, subprocess, sys, threading
 import epochstore
 epochstore._transfers.MIN_ITEM_COUNT_PER_WORKER = 100
+epochstore._workers.START_TIMEOUT_SECONDS = 120
 client = epochstore.Client(**json.loads(sys.argv[1]), process_count=2)
 """
 
@@ -35,6 +35,7 @@ def worker_processes(monkeypatch):
         return is_started
 
     monkeypatch.setattr(_transfers, "MIN_ITEM_COUNT_PER_WORKER", 100)
+    monkeypatch.setattr(_workers, "START_TIMEOUT_SECONDS", 120)
     monkeypatch.setattr(_workers.Worker, "start_process", record_process)
     return processes
 
@@ -60,7 +61,8 @@ def test_workers_transfer_a_tree_and_report_its_progress(cluster, source, tmp_pa
         assert len(list(client.list_blobs())) == len({path.read_bytes() for path in source.glob("*/*")}) + 8
 
     assert [process.returncode for process in worker_processes] == [0] * 6
-    assert sum("/cas/" in url for _, url, _ in sent_requests) == 2 * 8
+    # The parent transfers only the directories. A request may be repeated.
+    assert len({(method, url[-64:]) for method, url, _ in sent_requests if "/cas/" in url}) == 2 * 8
     assert reports[-1] == (total_bytes, total_bytes)
     assert describe_directory(tmp_path / "copy") == describe_directory(source)
     assert cluster.run_command("put", "--tree", source)[:64] == digest
@@ -157,10 +159,9 @@ client.put_files([f"link-{index}" for index in range(16384)])
         pids = [int(parent.stdout.readline()) for _ in range(2)]
         descriptors = [os.pidfd_open(pid) for pid in pids]
         # A worker has more threads once it runs its task.
-        while any(len(os.listdir(f"/proc/{pid}/task")) < 3 for pid in pids):
-            time.sleep(0.01)
+        wait_until(lambda: all(len(os.listdir(f"/proc/{pid}/task")) >= 3 for pid in pids), "the workers' threads")
         parent.send_signal(signal_number)
         for descriptor in descriptors:
             assert select.select([descriptor], [], [], 60)[0]
             os.close(descriptor)
-        assert parent.wait() == -signal_number
+        assert parent.wait(60) == -signal_number

@@ -15,6 +15,7 @@ from runner.installation import (
 )
 from runner.job import ROOT_DIRECTORY, Job
 from runner.junit import list_junit_jobs
+from runner.pytest_job import PytestJob
 from runner.reproductions import create_jobs, list_quick_names
 from runner.session import add_session_options, run_session
 
@@ -25,7 +26,9 @@ def list_jobs(options: argparse.Namespace) -> list[Job]:
         Job("runner/tests", [sys.executable, "-m", "unittest", "discover", "-t.", "runner"], ROOT_DIRECTORY / "testing")
     )
     environment = {**CACHE_ENVIRONMENT, "EPOCHSTORE_LAUNCHER": str(INSTALLATION_DIRECTORY / "bin/epochstore")}
-    jobs.append(Job("python/tests", ["python/tests/run", "-q"], environment=environment, prerequisite=CACHE_JOB_NAME))
+    jobs.append(
+        PytestJob("python/tests", ["python/tests/run", "-q"], environment=environment, prerequisite=CACHE_JOB_NAME)
+    )
     for name in list_test_names():
         command = ["bin/blackbox", "test", f"--installation={INSTALLATION_DIRECTORY}", name]
         jobs.append(Job(f"blackbox/{name}", command, environment=CACHE_ENVIRONMENT, prerequisite=CACHE_JOB_NAME))

@@ -4,6 +4,8 @@ import hashlib
 import re
 from typing import NamedTuple
 
+from epochstore._tasks import check_cancellation
+
 DIGEST_PATTERN = re.compile("[0-9a-f]{64}")
 EMPTY_DIGEST = hashlib.sha256().hexdigest()
 MAX_BLOB_BYTES = 64 << 30
@@ -31,6 +33,7 @@ def hash_file(path: str) -> Blob:
     size = 0
     with open(path, "rb", buffering=0) as file:
         while chunk := file.read(CHUNK_BYTES):
+            check_cancellation()
             hasher.update(chunk)
             size += len(chunk)
     return Blob(hasher.hexdigest(), size)

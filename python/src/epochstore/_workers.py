@@ -19,12 +19,15 @@ from multiprocessing.connection import Connection
 from typing import Any, TypeVar
 
 from epochstore._progress import ByteCounter, ignore_bytes
-from epochstore._tasks import check_cancellation, map_in_parallel
+from epochstore._tasks import Cancellation, check_cancellation, create_thread_cancellation, map_in_parallel
 
 # A worker's start costs about as much CPU time as this many files.
 MIN_ITEM_COUNT_PER_WORKER = 1000
 START_TIMEOUT_SECONDS = 10.0
+# How long a cancelled worker may take to delete its temporary files.
+EXIT_TIMEOUT_SECONDS = 15.0
 POLL_INTERVAL_SECONDS = 0.1
+EXIT_POLL_INTERVAL_SECONDS = 0.002
 PROGRESS_INTERVAL_SECONDS = 0.02
 WORKER_SCRIPT = "import sys; sys.path[:] = sys.argv[1:]; from epochstore._workers import serve_task; serve_task()"
 
@@ -107,12 +110,14 @@ class Worker:
         return result
 
     def close(self) -> None:
-        """Returns once the worker has deleted its temporary files and exited."""
+        """Returns once the worker has exited. One that is stopped, and so cannot end itself, is killed."""
         # Unlike closing, this also reaches the worker if a forked process has a copy of the socket.
         self._socket.shutdown(socket.SHUT_RDWR)
         if self._process:
-            if not self._has_task:
-                self._process.kill()
+            exit_deadline = time.monotonic() + EXIT_TIMEOUT_SECONDS
+            while self._has_task and self._process.poll() is None and time.monotonic() < exit_deadline:
+                time.sleep(EXIT_POLL_INTERVAL_SECONDS)
+            self._process.kill()
             self._process.wait()
         self._connection.close()
         self._socket.close()
@@ -152,13 +157,12 @@ def serve_task() -> None:
     """The main function of a worker. The end of its input cancels the task, so it does not outlive its parent."""
     # Ctrl-C reaches the whole process group, and the parent decides what it means.
     signal.signal(signal.SIGINT, signal.SIG_IGN)
-    signal.signal(signal.SIGUSR1, signal.default_int_handler)
     signal.pthread_sigmask(signal.SIG_SETMASK, [])
     connection = Connection(sys.stdin.fileno())
     try:
         connection.send(_describe_interpreter())
         function, share, has_progress = pickle.load(sys.stdin.buffer)
-        threading.Thread(target=_interrupt_at_end_of_input, daemon=True).start()
+        threading.Thread(target=_cancel_at_end_of_input, args=[create_thread_cancellation()], daemon=True).start()
         progress = ProgressSender(connection)
         result = function(share, progress.add_bytes if has_progress else ignore_bytes)
         progress.add_bytes(0, is_last=True)
@@ -170,10 +174,13 @@ def serve_task() -> None:
         os._exit(0)
 
 
-def _interrupt_at_end_of_input() -> None:
+def _cancel_at_end_of_input(cancellation: Cancellation) -> None:
     with contextlib.suppress(OSError):
         os.read(sys.stdin.fileno(), 1)
-    signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+    cancellation.is_set = True
+    # A thread that waits for a node does not read the flag.
+    time.sleep(EXIT_TIMEOUT_SECONDS)
+    os._exit(1)
 
 
 def _describe_interpreter() -> tuple[object, ...]:

@@ -10,6 +10,7 @@ import socket
 import subprocess
 
 from blackbox.endpoint import Endpoint
+from blackbox.local import signals
 
 EXIT_TIMEOUT_SECONDS = 60
 START_OPTIONS = ("--partitions", "64", "--heap", "384m", "--set", "down_timeout=3s", "--set", "repair_delay=15s")
@@ -121,7 +122,7 @@ class LocalCluster:
     def send_signal(self, names, signal_number):
         for name in filter(self.is_running, names):
             with contextlib.suppress(ProcessLookupError):
-                os.kill(self._get_pid(name), signal_number)
+                signals.send_signal(self._get_pid(name), signal_number)
 
     def kill_processes(self, names, signal_number=signal.SIGKILL):
         """Waits on pidfds, since a process loses its command line before its last thread has closed its ports."""

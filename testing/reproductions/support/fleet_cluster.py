@@ -21,6 +21,7 @@ from pathlib import Path
 from lib import harness
 from lib.harness import LAUNCHER, log_event
 from lib.namespaces import create_temporary_directory, enter_all_namespaces
+from lib.signals import ServerProcess
 
 LEDGER_PORT = 11000
 NODE_PORT = 12000
@@ -112,7 +113,7 @@ class Fleet:
             cpus = self.cpus.get(name) or self.cpus.get(kind)
             options = self.java_options.get(name) or self.java_options.get(kind, "")
             with open(self.directory / f"{name}.log", "a") as log_file:
-                self.processes[name] = subprocess.Popen(
+                self.processes[name] = ServerProcess(
                     [
                         *(["taskset", "-c", ",".join(map(str, cpus))] if cpus else []),
                         LAUNCHER,

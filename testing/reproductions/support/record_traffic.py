@@ -14,6 +14,7 @@ import uuid
 from typing import NamedTuple
 
 from record_cluster import FIRST_GROUP_ID, LAUNCHER, MIB, Response, compute_digest, list_ports, run_tool
+from lib.signals import ServerProcess
 
 POOL_BYTES, TABLE_ROW_COUNT = 48 * MIB, 1 << 20
 HOT_LARGE_FRACTION = float(os.environ.get("HOT_LARGE_FRACTION", 0))  # The share of one large blob in a burst of 3 s.
@@ -214,7 +215,7 @@ class Traffic:
         lib_directory = max(LAUNCHER.parents[1].glob(".build/lib-*"), key=os.path.getmtime)
         java = os.readlink(f"/proc/{self.cluster.processes[self.cluster.members[0]].pid}/exe")
         with open(self.cluster.directory / f"{name}.log", "a") as log_file:
-            self.cluster.processes[name] = subprocess.Popen(
+            self.cluster.processes[name] = ServerProcess(
                 [
                     java,
                     "--enable-native-access=ALL-UNNAMED",

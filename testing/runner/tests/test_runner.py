@@ -12,6 +12,7 @@ import unittest
 from runner.costs import Cost
 from runner.job import Counts, Job
 from runner.junit import JUnitJob
+from runner.pytest_job import PytestJob
 from runner.reproductions import OpenBugJob
 from runner.scheduler import run_jobs
 
@@ -104,6 +105,15 @@ class ResultTest(unittest.TestCase):
         job = Job("job", [])
         self.assertEqual(job.count_results(0, "text\n0 passed, 0 failed, 1 skipped\n"), Counts(skipped=1))
         self.assertEqual(job.count_results(1, "3 passed, 0 failed\n"), Counts(failed=1))
+
+    def test_reads_the_pytest_summary(self) -> None:
+        job = PytestJob("job", [])
+        self.assertEqual(
+            job.count_results(0, "86 passed, 2 skipped, 1 warning in 95.12s (0:01:35)\n"), Counts(86, 0, 2)
+        )
+        self.assertEqual(job.count_results(1, "== 1 failed, 80 passed, 2 errors in 9.5s ==\n"), Counts(80, 3))
+        self.assertEqual(job.count_results(2, "3 passed in 1.00s\n"), Counts(3, 1))
+        self.assertEqual(job.count_results(0, "...\n"), Counts(failed=1))
 
     def test_reads_the_junit_summary(self) -> None:
         job = JUnitJob("job", [])

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 
 from lib.harness import LAUNCHER, Cluster, poll_until, require, run_tool
 from lib.namespaces import create_temporary_directory, enter_all_namespaces
+from lib.signals import ServerProcess
 
 
 def format_host(host: str) -> str:
@@ -109,7 +110,7 @@ class ConfiguredCluster(Cluster, abc.ABC):
             command = [self.launcher, "ledger" if name.startswith("ledger") else "server"]
             environment = {"EPOCHSTORE_JAVA_OPTIONS": self.get_java_options(name), **self.environments.get(name, {})}
             with open(self.directory / f"{name}.log", "a") as log_file:
-                self.processes[name] = subprocess.Popen(
+                self.processes[name] = ServerProcess(
                     [*self.command_prefixes.get(name, []), *command, "--config", self.write_configuration(name)],
                     stdout=log_file,
                     stderr=log_file,

@@ -22,6 +22,7 @@ from typing import Any, NamedTuple
 from urllib.parse import urlsplit
 
 from lib.namespaces import create_temporary_directory
+from lib.signals import send_signal
 
 LAUNCHER = Path("bin/epochstore").resolve()
 TRANSPORT_ERROR = 0
@@ -144,7 +145,7 @@ class Cluster:
 
     def signal_process(self, name: str, signal_number: int = signal.SIGKILL) -> None:
         self.stopped_names.add(name)
-        os.kill(self.get_process(name)["pid"], signal_number)
+        send_signal(self.get_process(name)["pid"], signal_number)
         if signal_number == signal.SIGCONT:
             self.stopped_names.discard(name)
 

@@ -112,12 +112,29 @@ final class ProcessControl {
         });
     }
 
-    /** Sends a signal such as {@code STOP}, or throws {@link ToolException} if the process is not running. */
+    /**
+     * Sends a signal such as {@code STOP}, or throws {@link ToolException} if the process is not running. {@code STOP} wakes one
+     * thread, and the others keep serving requests until that one has got a CPU, so this waits for them.
+     */
     void sendSignal(ProcessEntry entry, String signal) {
-        long pid = findProcess(entry)
-                .orElseThrow(() -> new ToolException(entry.name() + " is not running"))
-                .pid();
-        SystemCommands.runCommand(List.of("sh", "-c", "kill -s %s %d".formatted(signal, pid)));
+        ProcessHandle handle =
+                findProcess(entry).orElseThrow(() -> new ToolException(entry.name() + " is not running"));
+        SystemCommands.runCommand(List.of("sh", "-c", "kill -s %s %d".formatted(signal, handle.pid())));
+        if (signal.equals("STOP")) {
+            Polling.waitUntil("all threads of " + entry.name() + " to stop", EXIT_TIMEOUT, () -> isStopped(handle));
+        }
+    }
+
+    /** Once one thread has stopped, another in an uninterruptible system call (state D) stops when that returns. */
+    private static boolean isStopped(ProcessHandle handle) {
+        String[] threadIds = new File("/proc/" + handle.pid() + "/task").list();
+        String states = Arrays.stream(threadIds == null ? new String[0] : threadIds)
+                .map(threadId -> readProcFile(handle, "task/" + threadId + "/stat"))
+                .filter(stat -> !stat.isEmpty())
+                .map(stat -> String.valueOf(stat.charAt(stat.lastIndexOf(')') + 2)))
+                .filter(state -> !state.matches("[ZX]"))
+                .collect(Collectors.joining());
+        return states.matches("[TtD]*") && !states.matches("D+");
     }
 
     /** Sends SIGKILL to those of {@code entries} that run, and waits until they have released their files and ports. */
