@@ -30,7 +30,16 @@ then replayed them, some with added commands, and computed the checksums. None o
 cover that omits a member that is not live: a search that appended every drain, retire and declaration to their states found no difference under the narrower rule.
 The state machine reaches that clause only when it counts the partitions of a former holder's declared loss. Random walks of failures, restarts and reports from those states found the 12 logs named `cover`.
 
-## Checked
+## The floor of 0.5.0
+
+The minimum rose to version 4 in the same way. `MigrateState` now also raises a ledger of version 3, but only if the entry names version 5 or later: 0.4.0 served at
+version 3, and left such a state unchanged. Deleted, since only a cluster that served at version 3 reached them: the exact-epoch writes of the Java client, the leader's barrier before
+a removal, the translation of `verification_max_age` to its former key, and the lookups without `LocateBlobs`.
+
+The fixtures of format 4 are from the unchanged jars of d51bed7c. `DiskFormatGenerator` gained namespaces, a sweep, a deletion, purges and a mirror directory. The hook described above recorded 10,585 command sequences
+from 60 simulator seeds and the state machine's tests. The 236 that each add a new pair of consecutive commands and outcomes were kept: 27,161 entries.
+
+## Checked for 0.4.0
 
 `bin/reproduce upgrades` runs the real releases 0.1.0 to 0.3.0. One run, from a fresh clone on 8 busy CPUs:
 

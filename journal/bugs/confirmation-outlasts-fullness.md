@@ -15,4 +15,4 @@ also sees a change that commits just before it. The leader tells the kind from t
 **Before `upgrade commit 4`** the state machine must decide as 0.3.0 does. So the leader submits a removal only after a barrier, with no other command pending and in the epoch that it evaluated, and otherwise evaluates again. That also covers
 a set that absorbs another in between. If 9 s bring no such moment, the request is refused. The command's own `expected_epoch` was not used, since it is a part of the idempotency key.
 
-**Test.** The two `LiveCopyTest.confirmationOfAFullHome` tests, `noEpochComesBetweenTheEvaluationAndTheRequestBelowVersion4`, and `SyncProbeTest.fullHomeConfirmsForItsSubstituteOnlyInTheEpochOfTheRequest`.
+**Test.** The two `LiveCopyTest.confirmationOfAFullHome` tests, and `SyncProbeTest.fullHomeConfirmsForItsSubstituteOnlyInTheEpochOfTheRequest`.

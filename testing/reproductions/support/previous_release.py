@@ -6,8 +6,8 @@ import sys
 from pathlib import Path
 
 ROOT_DIRECTORY = Path(__file__).resolve().parents[3]
-COMMITS_BY_RELEASE = {"0.1.0": "d3e4115", "0.2.0": "9271825", "0.3.0": "dac175ca"}
-PREVIOUS_RELEASE = "0.3.0"
+COMMITS_BY_RELEASE = {"0.1.0": "d3e4115", "0.2.0": "9271825", "0.3.0": "dac175ca", "0.4.0": "d51bed7c"}
+PREVIOUS_RELEASE = "0.4.0"
 
 
 def build_release(release: str) -> Path:

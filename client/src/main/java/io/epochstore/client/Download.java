@@ -5,7 +5,6 @@ import io.epochstore.client.routing.Route;
 import io.epochstore.client.routing.TransferQueue;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
-import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,9 +56,7 @@ final class Download {
         ChunkBudget sinkBudget = sink.findBudget();
         budget = sinkBudget != null ? sinkBudget : context.readPacer.limitBudget(context.readAhead.createBudget());
         needsPermit = sinkBudget == null && sink.canRestart();
-        ClusterMap map = sink.trustsNodes() ? context.router.findMap() : null;
-        // Before version 4 no copy has tags.
-        trustsNodes = map != null && map.hasVersion4Rules();
+        trustsNodes = sink.trustsNodes();
     }
 
     void start() {

@@ -99,10 +99,9 @@ final class ForwardedWrite extends ClientOperation {
         return null;
     }
 
-    /** Returns 0 below version 4. */
     private long getPartitionEpoch() {
         Route route = context.router.findRoute(digest);
-        return route != null && route.getMap().hasVersion4Rules() ? route.getPartitionEpoch() : 0;
+        return route != null ? route.getPartitionEpoch() : 0;
     }
 
     /** The request to a silent member times out on the forwarder before this one does. */

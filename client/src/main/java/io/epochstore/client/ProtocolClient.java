@@ -162,7 +162,7 @@ public final class ProtocolClient {
 
     /**
      * Looks up the sizes of up to {@link Limits#MAX_MESSAGE_DIGESTS} blobs, each at one replica. The result omits a blob if that replica
-     * lacks it or fails, and all blobs below cluster version 4; {@link #getSize} decides those.
+     * lacks it or fails; {@link #getSize} decides those.
      */
     public void findSizes(List<Digest> digests, Consumer<Map<Digest, Long>> callback) {
         new SizeLookup(countCall(callback)).start(context, digests);

@@ -46,10 +46,6 @@ final class ReplicaWrite extends WriteSequence {
     private boolean needsHash;
     private long acknowledgedEpoch = -1;
     private long staleEpoch = -1;
-
-    /** Whether {@link #staleEpoch} is a map's epoch. It then says nothing about partition epochs, which begin lower at version 4. */
-    private boolean isStaleEpochExact;
-
     private long overQuotaEpoch = -1;
     private boolean mayHaveAddedCopy;
     private boolean wasAbsent;
@@ -109,9 +105,7 @@ final class ReplicaWrite extends WriteSequence {
 
     /** Whether a request is queued or pending, or the node has refused {@code epoch} and waits for the write in a newer one. */
     boolean isInProgress(long epoch) {
-        return isQueued()
-                || state == State.BUSY
-                || (staleEpoch >= epoch && isStaleEpochExact != operation.isFencedByPartition);
+        return isQueued() || state == State.BUSY || staleEpoch >= epoch;
     }
 
     boolean isQueued() {
@@ -185,7 +179,7 @@ final class ReplicaWrite extends WriteSequence {
         state = State.BUSY;
         attemptEpoch = epoch;
         requestEpoch = operation.mapEpoch;
-        requestPartitionEpoch = operation.isFencedByPartition ? epoch : 0;
+        requestPartitionEpoch = operation.isFencedByPartition() ? epoch : 0;
         sendNextRequest();
     }
 
@@ -362,7 +356,6 @@ final class ReplicaWrite extends WriteSequence {
         lacksSpace |= failure.code() == ErrorCode.NO_SPACE;
         if (failure.code() == ErrorCode.STALE_EPOCH) {
             staleEpoch = attemptEpoch;
-            isStaleEpochExact = requestPartitionEpoch == 0;
         } else if (failure.code() == ErrorCode.QUOTA_EXCEEDED) {
             overQuotaEpoch = attemptEpoch;
         } else {

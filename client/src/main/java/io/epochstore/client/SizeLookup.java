@@ -46,7 +46,7 @@ final class SizeLookup {
     }
 
     private static @Nullable Peer selectPeer(@Nullable Route route, Digest digest) {
-        if (route == null || !route.getMap().hasVersion4Rules()) {
+        if (route == null) {
             return null;
         }
         int firstIndex = route.getLocalIndex() >= 0 ? route.getLocalIndex() : Route.getPrimaryIndex(digest);

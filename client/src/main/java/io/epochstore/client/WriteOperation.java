@@ -48,9 +48,6 @@ final class WriteOperation extends ClientOperation {
     /** The epoch that the next requests carry. */
     long mapEpoch;
 
-    /** Whether they carry the partition epoch too, and so are accepted in other epochs. */
-    boolean isFencedByPartition;
-
     private final long fixedEpoch;
     private final Consumer<PutResult> callback;
     private final List<ReplicaWrite> replicas = new ArrayList<>(ReplicaSet.SIZE);
@@ -113,7 +110,7 @@ final class WriteOperation extends ClientOperation {
     @Override
     void advance() {
         Route route = context.router.findRoute(digest);
-        if (route == null || (!isSaved && !isOverdue() && needsNewerMap(route))) {
+        if (route == null || (!isSaved && !isOverdue() && fixedEpoch > route.getEpoch())) {
             awaitNewMap();
             return;
         }
@@ -128,7 +125,6 @@ final class WriteOperation extends ClientOperation {
         if (!admission.tryAdmit(route)) {
             return;
         }
-        isFencedByPartition = fixedEpoch == NEWEST_EPOCH && route.getMap().hasVersion4Rules();
         mapEpoch = fixedEpoch == NEWEST_EPOCH ? route.getEpoch() : fixedEpoch;
         long epoch = getFencingEpoch(route);
         for (int index = 0; index < ReplicaSet.SIZE && !isFinished(); index++) {
@@ -141,9 +137,9 @@ final class WriteOperation extends ClientOperation {
         }
     }
 
-    /** Below version 4, replicas refuse every older epoch, so the write waits while a newer map is being fetched. */
-    private boolean needsNewerMap(Route route) {
-        return fixedEpoch > route.getEpoch() || (!route.getMap().hasVersion4Rules() && context.router.isMapBehind());
+    /** Whether the requests carry the partition epoch too, and so are accepted in other epochs. */
+    boolean isFencedByPartition() {
+        return fixedEpoch == NEWEST_EPOCH;
     }
 
     /** Returns the epoch that two acknowledgments must share. */

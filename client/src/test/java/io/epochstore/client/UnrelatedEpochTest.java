@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.Assignment;
-import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.map.SyncedEpoch;
 import io.epochstore.core.message.BlobRequest;
@@ -14,8 +13,6 @@ import io.epochstore.core.message.Response;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** An epoch that leaves a partition as it is repeats no request. One that changes it voids the answers so far. */
 class UnrelatedEpochTest {
@@ -35,31 +32,6 @@ class UnrelatedEpochTest {
         cluster.waitUntilIdle();
         assertThat(cluster.countRequests(BlobRequest.Write.class)).isEqualTo(ReplicaSet.SIZE);
         assertThat(cluster.getReplica(2).history.getEpoch()).isOne();
-    }
-
-    /** Version 3 refuses the write by its epoch. The partition epoch of version 4 is not above that one. */
-    @ParameterizedTest
-    @CsvSource({"1, 10", "2, 10", "2, 3000000"})
-    void writeIsRepeatedAfterTheCommitOfVersion4(long clientEpoch, int size) {
-        while (cluster.getMap().epoch() < clientEpoch) {
-            cluster.commitUnrelatedEpoch();
-        }
-        ClusterMap map = cluster.getMap();
-        cluster.client.replaceMap(new ClusterMap(
-                map.clusterId(),
-                map.epoch(),
-                map.partitionBits(),
-                map.settings(),
-                map.nodes(),
-                map.assignments(),
-                map.lostDigests(),
-                3,
-                map.namespaces()));
-        cluster.commitUnrelatedEpoch();
-        cluster.publishMap(1, 2, 3, 4, 5);
-
-        assertThat(cluster.put(new byte[size])).isInstanceOf(PutResult.Saved.class);
-        assertThat(cluster.lastLatency).isLessThan(Duration.ofSeconds(1));
     }
 
     @Test

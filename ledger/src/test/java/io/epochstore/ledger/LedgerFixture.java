@@ -158,10 +158,11 @@ public final class LedgerFixture {
         return createRegister(profile, createId());
     }
 
-    /** A state of version 2, as old logs contain it, accepts only a node of that version. */
+    /** A state of version 2 or 3, as old logs contain it, accepts only a node of that version. */
     private LedgerRequest.Register createRegister(NodeProfile profile, UUID storeId) {
-        ProcessVersion version =
-                getMap().hasVersion3Rules() ? ProcessVersion.CURRENT : new ProcessVersion("0.2.0", 2, 2);
+        ProcessVersion version = getMap().hasVersion4Rules()
+                ? ProcessVersion.CURRENT
+                : getMap().hasVersion3Rules() ? new ProcessVersion("0.4.0", 3, 4) : new ProcessVersion("0.2.0", 2, 2);
         return new LedgerRequest.Register(CLUSTER_ID, profile, storeId, createId(), 0, version, List.of());
     }
 

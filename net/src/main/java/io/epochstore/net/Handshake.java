@@ -64,7 +64,7 @@ final class Handshake {
         String message =
                 "no common version: the caller runs %s, and the server runs %s".formatted(clientVersion, serverVersion);
         if (clientVersion.maxVersion() < ProcessVersion.CURRENT.minVersion()) {
-            message += "; a Java client needs the jar of release 0.3.0 or later; for a server, "
+            message += "; a Java client needs the jar of release 0.4.0 or later; for a server, "
                     + ProcessVersion.UPGRADE_STEP;
         } else if (serverVersion.maxVersion() < ProcessVersion.CURRENT.minVersion()) {
             message += "; " + ProcessVersion.UPGRADE_STEP;

@@ -74,7 +74,7 @@ class VersionNegotiationTest {
 
         assertNamesBothVersions(response, ErrorCode.INCOMPATIBLE_VERSION, clientVersion);
         assertThat(((Response.Failure) response).message())
-                .contains("the jar of release 0.3.0", ProcessVersion.UPGRADE_STEP);
+                .contains("the jar of release 0.4.0", ProcessVersion.UPGRADE_STEP);
     }
 
     @Test

@@ -67,12 +67,12 @@ public record ClusterMap(
         return 1 << partitionBits;
     }
 
-    /** False only for the states of old logs and backups, since no cluster serves below version 3. */
+    /** False only for the states of old logs and backups, since no cluster serves below version 4. */
     public boolean hasVersion3Rules() {
         return clusterVersion >= 3;
     }
 
-    /** Whether the cluster has committed version 4. Until then, members of release 0.3.0 may apply the same log. */
+    /** False only for old logs and backups, and for the map that a node has stored before a full-stop upgrade. */
     public boolean hasVersion4Rules() {
         return clusterVersion >= 4;
     }

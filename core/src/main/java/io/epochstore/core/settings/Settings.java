@@ -2,7 +2,6 @@ package io.epochstore.core.settings;
 
 import io.epochstore.core.codec.VersionException;
 import java.util.Collections;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
@@ -18,25 +17,6 @@ public record Settings(NavigableMap<String, Long> overrides) {
                 && overrides.getOrDefault(Setting.MAINTENANCE_VERIFICATION_KEY, 1L) == 0;
         return overrides.getOrDefault(
                 setting.getKey(), isUnlimitedByDefault ? Unit.UNLIMITED : setting.getDefaultValue());
-    }
-
-    /**
-     * Returns an operator's {@code values} as a log of {@code clusterVersion} has them. In version 3, {@code
-     * maintenance_verification} stands for the {@code verification_max_age} of 0 or {@code unlimited}, which an upgrade may need.
-     */
-    public static NavigableMap<String, String> toLoggedValues(Map<String, String> values, int clusterVersion) {
-        NavigableMap<String, String> loggedValues = new TreeMap<>();
-        values.forEach((key, text) -> {
-            boolean isAge = Setting.parseKey(key) == Setting.VERIFICATION_MAX_AGE;
-            long ageNanos =
-                    isAge && clusterVersion == MAINTENANCE_VERIFICATION_VERSION ? Unit.AGE.parseValue(text) : -1;
-            if (ageNanos == 0 || ageNanos == Unit.UNLIMITED) {
-                loggedValues.put(Setting.MAINTENANCE_VERIFICATION_KEY, ageNanos == 0 ? "1" : "0");
-            } else {
-                loggedValues.put(key, text);
-            }
-        });
-        return loggedValues;
     }
 
     /** Returns these settings with one changed, or throws {@link IllegalArgumentException}. */

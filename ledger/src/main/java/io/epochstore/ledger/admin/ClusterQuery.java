@@ -81,7 +81,7 @@ final class ClusterQuery {
         });
     }
 
-    /** Omits a member that fails, as one of release 0.3.0 does. */
+    /** Omits a member that fails. */
     private Stream<View> collectOtherViews(List<MemberStatus> members) {
         var self = context.member().getStatus().voter();
         List<CompletableFuture<Stream<View>>> calls = members.stream()

@@ -134,18 +134,14 @@ final class Queries {
             throw AdminErrors.createRejection(RejectionCode.INVALID_STATE, "the cluster has no placement; add 3 nodes");
         }
         List<Endpoint> nodes = map.listEndpoints();
-        Request request = map.hasVersion4Rules()
-                ? new BlobRequest.LocateBlobs(map.epoch(), List.of(digest))
-                : new BlobRequest.CheckDigests(map.epoch(), List.of(digest), false);
+        Request request = new BlobRequest.LocateBlobs(map.epoch(), List.of(digest));
         List<Response> responses = context.client().askNodes(nodes, request, NODE_TIMEOUT);
         List<String> holders = new ArrayList<>();
         List<String> unknown = new ArrayList<>();
         for (int index = 0; index < nodes.size(); index++) {
-            Holding holding = switch (responses.get(index)) {
-                case Response.CopyStates answer -> answer.holdings().getFirst();
-                case Response.Holdings answer -> answer.holdings().getFirst();
-                default -> Holding.UNKNOWN;
-            };
+            Holding holding = responses.get(index) instanceof Response.CopyStates answer
+                    ? answer.holdings().getFirst()
+                    : Holding.UNKNOWN;
             if (holding != Holding.ABSENT) {
                 (holding == Holding.UNKNOWN ? unknown : holders)
                         .add(nodes.get(index).name());

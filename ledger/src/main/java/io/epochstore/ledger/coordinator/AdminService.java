@@ -147,9 +147,8 @@ final class AdminService implements LedgerAdmin {
             @Nullable String idempotencyKey,
             Consumer<AdminResult<Settings>> callback) {
         confirmQuorum(RequestValidation.findSettingsError(values, operator, reason), callback, () -> {
-            var loggedValues = Settings.toLoggedValues(values, ledger.getMap().clusterVersion());
             Command command = new Command.ChangeSettings(
-                    loop.readWallClockMillis(), loggedValues, operator, reason, idempotencyKey);
+                    loop.readWallClockMillis(), new TreeMap<>(values), operator, reason, idempotencyKey);
             commitChange(
                     command, callback, _ -> callback.accept(new AdminResult.Success<>(getResultingSettings(command))));
         });

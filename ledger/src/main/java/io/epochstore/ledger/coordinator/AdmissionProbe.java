@@ -244,33 +244,12 @@ final class AdmissionProbe {
                 case AWAITS_CATCH_UP -> getElapsedNanos() > MAX_DURATION_NANOS - TIMEOUT_NANOS;
                 case UNSAFE -> isLate;
             };
-            if (isFinished && state.map().hasVersion4Rules()) {
+            if (isFinished) {
                 callback.accept(evaluation.command());
-            } else if (isFinished) {
-                submitInEpoch(state.getEpoch(), evaluation.command());
             } else if (isAwaitingProbes) {
                 scheduleEvaluation();
             } else {
                 evaluationTimer = loop.schedule(LATE_DECISION_NANOS, this::evaluateEvidence);
-            }
-        });
-    }
-
-    /**
-     * Below version 4 the state machine cannot tell that an epoch has outdated the evidence, so none may come between. See
-     * {@code journal/bugs/confirmation-outlasts-fullness.md}.
-     */
-    private void submitInEpoch(long epoch, Command command) {
-        ledger.checkNextCommandEpoch(epoch, isSameEpoch -> {
-            if (isSameEpoch) {
-                callback.accept(command);
-            } else if (ledger.isLeader() && getElapsedNanos() < MAX_DURATION_NANOS) {
-                isFinished = false;
-                evaluationTimer = loop.schedule(EARLY_DECISION_NANOS, this::evaluateEvidence);
-            } else {
-                // Without responders the request is refused, unless its nodes hold nothing.
-                responders.clear();
-                callback.accept(new Command.SubmitOperation(loop.readWallClockMillis(), request, createEvidence()));
             }
         });
     }

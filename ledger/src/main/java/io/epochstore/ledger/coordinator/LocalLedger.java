@@ -22,9 +22,6 @@ final class LocalLedger {
     private LedgerState state = LedgerState.EMPTY;
     private long appliedIndex;
 
-    /** The submitted commands without a result, apart from barriers. */
-    private int pendingCommandCount;
-
     LocalLedger(EventLoop loop, LedgerLog log) {
         this.loop = loop;
         this.log = log;
@@ -86,26 +83,8 @@ final class LocalLedger {
         Outcome.Rejected rejection = VersionGate.findRejection(state, command);
         if (rejection != null) {
             loop.execute(() -> callback.accept(new SubmitResult.Committed(rejection)));
-        } else if (command instanceof Command.Barrier) {
-            log.submitCommand(command, callback);
         } else {
-            pendingCommandCount++;
-            log.submitCommand(command, result -> {
-                pendingCommandCount--;
-                callback.accept(result);
-            });
+            log.submitCommand(command, callback);
         }
-    }
-
-    /**
-     * Tells {@code callback} whether a command that it submits at once is applied in {@code epoch}. The barrier settles the earlier commands
-     * whose outcome is unknown.
-     */
-    void checkNextCommandEpoch(long epoch, Consumer<Boolean> callback) {
-        submitCommand(
-                new Command.Barrier(),
-                result -> callback.accept(result instanceof SubmitResult.Committed
-                        && pendingCommandCount == 0
-                        && state.getEpoch() == epoch));
     }
 }

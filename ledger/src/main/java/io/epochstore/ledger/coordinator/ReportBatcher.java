@@ -16,8 +16,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 
 /**
- * Commits sync reports (P7) at most twice a second, and less often in a large or busy cluster, since every process has to fetch each epoch. Below version 4 each also costs a writing client a retry. While the retries are
- * slow it commits less often, or each would find its epoch stale again. See {@code journal/restart-overload.md}.
+ * Commits sync reports (P7) at most twice a second, and less often in a large or busy cluster, since every process has to fetch each epoch.
+ * While writers' retries are slow it commits less often, or each would find its epoch stale again. See {@code journal/restart-overload.md}.
  */
 final class ReportBatcher {
     private static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -40,9 +40,11 @@ public final class VersionCommit {
         return raiseVersion(draft.getBase(), command);
     }
 
-    /** A {@link Command.CommitVersion} cannot do this: old logs contain its refusal for nodes that last ran release 0.2.0. */
+    /** A {@link Command.CommitVersion} cannot do this: old logs contain its refusal for nodes that last ran an older release. */
     static Transition migrateState(Draft draft, Command.MigrateState command) {
-        if (draft.getBase().map().clusterVersion() != 2) {
+        int oldVersion = draft.getBase().map().clusterVersion();
+        // Release 0.4.0, whose entries have version=4, serves at version 3 and leaves such a state unchanged.
+        if (oldVersion != 2 && (oldVersion != 3 || command.version() < 5)) {
             return draft.discard();
         }
         VersionGate.checkSupported(command.version());

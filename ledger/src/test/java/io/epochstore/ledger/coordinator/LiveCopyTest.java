@@ -39,7 +39,7 @@ class LiveCopyTest {
     private CoordinatorFixture fixture;
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {4, 5})
     void nodeThatMissedASettledSetPermitsNoStopOrRetire(int clusterVersion) {
         fixture = new CoordinatorFixture(6, 6, clusterVersion);
         List<String> names = listMemberNames();
@@ -76,7 +76,7 @@ class LiveCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {4, 5})
     void resumedNodeIsNoCopyUntilItHasCaughtUp(int clusterVersion) {
         fixture = new CoordinatorFixture(4, 4, clusterVersion);
         FakeNode resumed = fixture.nodes.get("node-1");
@@ -110,7 +110,7 @@ class LiveCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {4, 5})
     void confirmationOfAFullHomeEndsWithItsFullness(int clusterVersion) {
         FakeNode home = prepareFullHome(clusterVersion);
         // Its pulls would fail, so only the first answer, which is for the substitute, confirms anything.
@@ -136,7 +136,7 @@ class LiveCopyTest {
 
     @Test
     void confirmationOfAFullHomeIsCheckedAgainWhenTheRequestIsApplied() {
-        FakeNode home = prepareFullHome(4);
+        FakeNode home = prepareFullHome(LedgerFixture.CLUSTER_VERSION);
         LedgerState state = fixture.getState();
         submitOperation(MAINTENANCE, listMemberNames().get(1));
         Command request = getLastRequest();
@@ -151,24 +151,6 @@ class LiveCopyTest {
         assertThat(((Outcome.Decided) outcome).operation().state()).isEqualTo(OperationState.REFUSED);
     }
 
-    @Test
-    void noEpochComesBetweenTheEvaluationAndTheRequestBelowVersion4() {
-        fixture = new CoordinatorFixture(4, 4, 3);
-        // Each change is an epoch, and one is always uncommitted.
-        for (int index = 0; index < 200; index++) {
-            Map<String, String> values = Map.of("repair_delay", (600 + index) + "s");
-            fixture.loop.schedule(
-                    TimeUnit.MILLISECONDS.toNanos(index),
-                    () -> fixture.coordinator.getAdmin().changeSettings(values, "alice", "", null, _ -> {}));
-        }
-
-        OperationStatus operation = submitOperation(MAINTENANCE, "node-1");
-
-        assertThat(operation.state()).isNotEqualTo(OperationState.REFUSED);
-        assertThat(operation.epoch())
-                .isEqualTo(getLastRequest().evidence().sync().epoch() + 1);
-    }
-
     /** Returns a full node whose slot in partition 0 a substitute has taken. No node reports a sync. */
     private FakeNode prepareFullHome(int clusterVersion) {
         fixture = new CoordinatorFixture(4, 4, clusterVersion);
@@ -181,7 +163,7 @@ class LiveCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {4, 5})
     void maintenanceNeedsPeersThatSyncAfterTheRequest(int clusterVersion) {
         fixture = new CoordinatorFixture(3, 3, clusterVersion);
         fixture.nodes.get("node-3").canFetchMissedWrites = false;
@@ -195,7 +177,7 @@ class LiveCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {4, 5})
     void damagedAndLaggingPeersDoNotPermitTheRetireOfASilentNode(int clusterVersion) {
         fixture = new CoordinatorFixture(6, 6, clusterVersion);
         List<String> names = listMemberNames();
@@ -212,7 +194,7 @@ class LiveCopyTest {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void lagIsNoBlockerBesideAMissingCoverUnlessItOutlastsTheProbe(boolean canOthersFetch) {
-        fixture = new CoordinatorFixture(6, 6, 4);
+        fixture = new CoordinatorFixture(6, 6);
         List<String> names = listMemberNames();
         fixture.nodes.values().forEach(node -> node.canSync = false);
         fixture.killNodes(names.get(0));
@@ -269,7 +251,7 @@ class LiveCopyTest {
 
     @Test
     void setThatAbsorbsAnEarlierOneAfterTheProbeNeedsProof() {
-        fixture = new CoordinatorFixture(3, 3, 4);
+        fixture = new CoordinatorFixture(3, 3);
         fixture.nodes.values().forEach(node -> node.canSync = false);
         fixture.nodes.get("node-3").canFetchMissedWrites = false;
         assertThat(submitOperation(MAINTENANCE, "node-1").state()).isEqualTo(OperationState.REFUSED);
@@ -292,7 +274,7 @@ class LiveCopyTest {
 
     @Test
     void maintenanceOfADeclaredFormerHolderProbesThePartitionsThatItHasLeft() {
-        fixture = new CoordinatorFixture(60, 6, 4);
+        fixture = new CoordinatorFixture(60, 6);
         fixture.nodes.values().forEach(node -> node.canRelease = false);
         List<String> names = listMemberNames();
         fixture.runOperation(MAINTENANCE, names.getFirst());
@@ -430,7 +412,7 @@ class LiveCopyTest {
 
     @Test
     void memberThatIsNotFullButLacksSpaceForABlobBlocksAnOperation() {
-        fixture = new CoordinatorFixture(6, 6, 4);
+        fixture = new CoordinatorFixture(6, 6);
         String drainedName = listMemberNames().getFirst();
         fixture.nodes.values().forEach(node -> node.canSync = false);
         long operationId = submitOperation(DRAIN, drainedName).id();
@@ -474,7 +456,7 @@ class LiveCopyTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {3, 4})
+    @ValueSource(ints = {4, 5})
     void digestIsNotLostWhileAnUndeclaredHolderIsAbsent(int clusterVersion) {
         fixture = new CoordinatorFixture(3, 3, clusterVersion);
         List<Digest> digests = List.of(new Digest(0, 0, 0, 1));

@@ -31,7 +31,7 @@ class NamespaceStatusTest {
     private static final NamespaceArguments SHOW = NamespaceArguments.of("show");
     private static final long BLOB_COUNT = 4 * 128;
 
-    private final CoordinatorFixture fixture = new CoordinatorFixture(8, 4, 4);
+    private final CoordinatorFixture fixture = new CoordinatorFixture(8, 4);
     private long showId;
 
     @BeforeEach
@@ -96,16 +96,6 @@ class NamespaceStatusTest {
                         .effect()
                         .blobCount())
                 .isNull();
-    }
-
-    @Test
-    void blobsBelowVersion4BelongToDefault() {
-        var oldCluster = new CoordinatorFixture(4, 4, 3);
-        oldCluster.runSeconds(4);
-
-        NamespaceList list = oldCluster.awaitResult(oldCluster.coordinator.getAdmin()::listNamespaces);
-
-        assertThat(list.findNamespace("default").blobCount()).isEqualTo(10 * 128);
     }
 
     @Test

@@ -40,7 +40,7 @@ class RetentionScheduleTest {
     private static final NamespaceArguments BUILDS = NamespaceArguments.of("builds");
     private static final NamespaceArguments SHOW = NamespaceArguments.of("show");
 
-    private final CoordinatorFixture fixture = new CoordinatorFixture(3, 3, 4);
+    private final CoordinatorFixture fixture = new CoordinatorFixture(3, 3);
 
     /** The last uptime at which a request for "builds" could be acknowledged in each generation that has not ended. */
     private final NavigableMap<Long, Long> lastClaimNanosByGeneration = new TreeMap<>();

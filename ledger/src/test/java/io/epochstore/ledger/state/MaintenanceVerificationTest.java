@@ -65,7 +65,7 @@ class MaintenanceVerificationTest {
     }
 
     @Test
-    void version3RefusesAnOverrideAndLogsTheSettingUnderItsFormerKey() {
+    void version3RefusesAnOverrideAndItsLogHasTheSettingUnderItsFormerKey() {
         LedgerState state = StateMachine.applyCommand(
                         LedgerState.EMPTY, new Command.Initialize(1, new UUID(0, 1), 2, Settings.DEFAULTS, 3))
                 .state();
@@ -78,8 +78,7 @@ class MaintenanceVerificationTest {
                         .message())
                 .contains("verificationMaxAgeNanos=0 needs version=4");
 
-        var values = Settings.toLoggedValues(Map.of("verification_max_age", " Unlimited"), 3);
-        assertThat(values).isEqualTo(Map.of("maintenance_verification", "0"));
+        var values = new TreeMap<>(Map.of("maintenance_verification", "0"));
         state = StateMachine.applyCommand(state, new Command.ChangeSettings(2, values, "alice", ""))
                 .state();
         assertThat(state.map().getVerificationMaxAgeNanos()).as("for releases").isZero();
@@ -87,7 +86,7 @@ class MaintenanceVerificationTest {
         state = StateMachine.applyCommand(state, new Command.CommitVersion(3, 4, "alice", ""))
                 .state();
         assertThat(state.map().getVerificationMaxAgeNanos()).isEqualTo(Unit.UNLIMITED);
-        values = Settings.toLoggedValues(Map.of("verification_max_age", "0"), 4);
+        values = new TreeMap<>(Map.of("verification_max_age", "0"));
         state = StateMachine.applyCommand(state, new Command.ChangeSettings(4, values, "alice", ""))
                 .state();
         assertThat(state.map().getVerificationMaxAgeNanos()).isZero();

@@ -2,6 +2,7 @@ package io.epochstore.ledger.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.raft.storage.StateFile;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Reads backups and replays logs that releases 0.2.0 and 0.3.0 wrote, in their simulators and their state machines' tests. The
+ * Reads backups and replays logs that releases 0.2.0 to 0.4.0 wrote, in their simulators and their state machines' tests. The
  * archives have the layout that {@link Version1ReplayTest} describes. Never write these files again.
  *
  * <p>In version 3's archive, the logs named {@code settings} set {@code lease_time} and {@code maintenance_verification=0}, those
@@ -29,7 +30,7 @@ class ReleasedLogReplayTest {
 
     /** A failure means that a changed rule does not depend on the cluster version, so a rolling upgrade would diverge. */
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {2, 3, 4})
     void everyEntryGivesTheReleasedState(int version) throws IOException {
         try (var archive = new ZipFile(RESOURCE_DIRECTORY
                 .resolve("version-%d-logs.zip".formatted(version))
@@ -37,7 +38,7 @@ class ReleasedLogReplayTest {
             assertThat(archive.size()).isPositive();
             for (var file : Collections.list(archive.entries())) {
                 LedgerState state = replayLog(file.getName(), new DataInputStream(archive.getInputStream(file)));
-                if (state.map().clusterVersion() == 2) {
+                if (state.map().clusterVersion() < ProcessVersion.CURRENT.minVersion()) {
                     checkMigration(state);
                 } else {
                     assertThat(applyMigration(state)).isSameAs(state);
@@ -72,7 +73,28 @@ class ReleasedLogReplayTest {
         assertThat(StateFile.encodeState(state)).isEqualTo(Files.readAllBytes(file));
     }
 
-    /** Asserts that a state of version 2 reaches the newest version with all its content, although its nodes ran old releases. */
+    @Test
+    void backupOfVersion4OpensWhole() throws IOException {
+        Path file = RESOURCE_DIRECTORY.resolve("version-4-backup.bin");
+
+        LedgerState state = StateFile.readState(file);
+
+        assertThat(state.map().namespaces().listNamespaces())
+                .map(Namespace::name)
+                .containsExactlyInAnyOrder("default", "films", "builds", "closed");
+        assertThat(StateFile.encodeState(state)).isEqualTo(Files.readAllBytes(file));
+    }
+
+    @Test
+    void migrationEntryOfRelease040LeavesVersion3Unchanged() throws IOException {
+        LedgerState state = StateFile.readState(RESOURCE_DIRECTORY.resolve("version-3-backup.bin"));
+
+        assertThat(StateMachine.applyCommand(state, new Command.MigrateState(0, 4))
+                        .state())
+                .isSameAs(state);
+    }
+
+    /** Asserts that a state of version 2 or 3 reaches the newest version with all its content, although its nodes ran old releases. */
     static void checkMigration(LedgerState oldState) {
         LedgerState state = applyMigration(oldState);
 

@@ -14,8 +14,10 @@ import io.epochstore.core.version.ProcessVersion;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("version5")
 class VersionCommitTest {
     private static final int NEXT_VERSION = CURRENT.maxVersion() + 1;
 

@@ -138,7 +138,7 @@ public final class TokenAuthorizer implements Authorizer {
         return grantsByHash.getOrDefault(hashText(rpcToken), Grant.NONE);
     }
 
-    /** Returns a text that is equal for files with the same hashes and grants. Without limited tokens, it equals that of release 0.3.0. */
+    /** Returns a text that is equal for files with the same hashes and grants. */
     String formatEntries() {
         return grantsByHash.entrySet().stream()
                 .map(entry -> entry.getKey() + "=" + entry.getValue().roles()

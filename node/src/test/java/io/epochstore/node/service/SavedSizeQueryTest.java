@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.Evidence;
 import io.epochstore.core.Digest;
-import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.LocateBlobs;
 import io.epochstore.core.message.BlobRequest.Read;
@@ -63,25 +62,6 @@ class SavedSizeQueryTest extends ServiceTestBase {
 
         assertThat(findSavedSizes(() -> false)).isEqualTo(savedSizes);
         assertThat(listSentRequests(Read.class)).isNotEmpty();
-    }
-
-    @Test
-    void readsEachSizeBelowVersion4() {
-        saveBlobs();
-        ClusterMap map = ledger.getMap();
-        service.client.replaceMap(new ClusterMap(
-                map.clusterId(),
-                map.epoch(),
-                map.partitionBits(),
-                map.settings(),
-                map.nodes(),
-                map.assignments(),
-                map.lostDigests(),
-                3,
-                map.namespaces()));
-
-        assertThat(findSavedSizes(() -> false)).isEqualTo(savedSizes);
-        assertThat(listSentRequests(LocateBlobs.class)).isEmpty();
     }
 
     @Test

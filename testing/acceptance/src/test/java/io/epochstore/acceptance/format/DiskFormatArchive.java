@@ -18,11 +18,20 @@ final class DiskFormatArchive {
     /** The digest of each blob that the node holds, one per line. */
     static final String DIGESTS_FILE = "digests.txt";
 
-    /** From version 3: the digest of each blob that the node has released, one per line. */
+    /** From version 3: the digest of each blob that the node has released or, from version 4, that has ended. One per line. */
     static final String RELEASED_FILE = "released.txt";
 
     /** From version 3: the key and the content's digest of each cache entry that the node holds, one per line. */
     static final String ENTRIES_FILE = "entries.txt";
+
+    /** From version 4: a digest that the node holds and the name of a namespace that claims it, one pair per line. */
+    static final String CLAIMS_FILE = "claims.txt";
+
+    /** From version 4: a target of {@code epochstore mirror}. */
+    static final String MIRROR_DIRECTORY = "mirror";
+
+    /** From version 4: the digest of each blob in {@link #MIRROR_DIRECTORY}, one per line, in ascending order. */
+    static final String MIRRORED_FILE = "mirrored.txt";
 
     /** The history as the admin API gave it, one epoch per line. */
     static final String HISTORY_FILE = "history.txt";

@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * Writes a {@link DiskFormatArchive} and a ledger backup of this version to {@code target}, for a release to pin. It runs only if it is named:
+ * Writes a {@link DiskFormatArchive}, with a mirror directory, and a ledger backup of this version to {@code target}, for a release to pin. It runs only if it is named:
  *
  * <pre>bin/test -pl testing/acceptance -am -Dtest=DiskFormatGenerator</pre>
  */
@@ -52,6 +52,8 @@ class DiskFormatGenerator {
     final ClusterFixture fixture = new ClusterFixture();
 
     private final List<Digest> digests = new ArrayList<>();
+    private final List<Digest> endedDigests = new ArrayList<>();
+    private final List<Map.Entry<Digest, String>> claims = new ArrayList<>();
     private final Map<Digest, Digest> contentDigestsByKey = new TreeMap<>();
 
     @Test
@@ -74,6 +76,7 @@ class DiskFormatGenerator {
         admin.runOperation(OperationType.ADD, List.of(newNames.getFirst()), TIMEOUT);
         admin.runOperation(OperationType.RETIRE, List.of(newNames.getLast()), TIMEOUT);
         admin.waitUntilSettled(TIMEOUT);
+        fillNamespaces();
         admin.runOperation(OperationType.MAINTENANCE, List.of(NODE_NAME), TIMEOUT);
         Files.write(
                 Path.of("target", "version-%d-backup.bin".formatted(ProcessVersion.CURRENT.maxVersion())),
@@ -92,12 +95,24 @@ class DiskFormatGenerator {
             fixture.sendRequest(
                     fixture.createRequest(NODE_NAME, "/cas/" + digest).header("Range", "bytes=0-0"));
         }
+        Path mirror = fixture.getScratchDirectory().resolve("mirror");
+        fixture.runCli("mirror", "ns:films", mirror).assertSuccess();
         Polling.sleep(SAVE_DELAY);
 
         Predicate<Digest> isAssigned =
                 digest -> admin.locateBlob(digest).current().contains(NODE_NAME);
         Map<Boolean, List<String>> digestsByIsHeld =
                 digests.stream().collect(partitioningBy(isAssigned, mapping(Digest::toString, toList())));
+        endedDigests.forEach(digest -> digestsByIsHeld.get(false).add(digest.toString()));
+        List<String> claimLines = claims.stream()
+                .filter(claim -> isAssigned.test(claim.getKey()))
+                .map(claim -> claim.getKey() + " " + claim.getValue())
+                .toList();
+        List<String> mirroredDigests = claims.stream()
+                .filter(claim -> claim.getValue().equals("films"))
+                .map(claim -> claim.getKey().toString())
+                .sorted()
+                .toList();
         List<String> entries = contentDigestsByKey.keySet().stream()
                 .filter(isAssigned)
                 .map(key -> key + " " + contentDigestsByKey.get(key))
@@ -113,11 +128,62 @@ class DiskFormatGenerator {
             Files.write(archive.getPath(DiskFormatArchive.RELEASED_FILE), digestsByIsHeld.get(false));
             Files.write(archive.getPath(DiskFormatArchive.ENTRIES_FILE), entries);
             Files.write(archive.getPath(DiskFormatArchive.HISTORY_FILE), history);
+            Files.write(archive.getPath(DiskFormatArchive.CLAIMS_FILE), claimLines);
+            Files.write(archive.getPath(DiskFormatArchive.MIRRORED_FILE), mirroredDigests);
+            DiskFormatArchive.copyTree(mirror, archive.getPath(DiskFormatArchive.MIRROR_DIRECTORY));
             for (String name : List.of(NODE_NAME, MEMBER_NAME)) {
                 DiskFormatArchive.copyTree(
                         Path.of(cluster.getManifest().getProcess(name).dataDir()), archive.getPath(name));
             }
         }
+    }
+
+    /** Leaves shared blobs, a quota, a retention, an applied sweep, deletion and purge, and a pending deletion. */
+    private void fillNamespaces() {
+        runCommand("namespace", "create", "films", "--quota=1GiB");
+        runCommand("namespace", "create", "builds", "--retention=14d");
+        runCommand("namespace", "create", "deleted");
+        runCommand("namespace", "create", "closed");
+        fixture.getAdminClient().updateSettings(Map.of("undo_period", "0s", "retention_tick", "500ms"));
+        for (int index = 0; index < 8; index++) {
+            endedDigests.add(putBlob("films", 400 + index));
+            endedDigests.add(putBlob("deleted", 500 + index));
+        }
+        String generation = fixture.runCli("namespace", "open-generation", "films")
+                .assertSuccess()
+                .stdout()
+                .strip();
+        for (int index = 0; index < 8; index++) {
+            for (int size : List.of(101 + index, 600 + index, 2 * Limits.CHUNK_BYTES + 1 + index)) {
+                claims.add(Map.entry(putBlob("films", size), "films"));
+            }
+            claims.add(Map.entry(putBlob("builds", 600 + index), "builds"));
+            claims.add(Map.entry(putBlob("closed", 700 + index), "closed"));
+            Digest purgedDigest = putBlob("builds", 800 + index);
+            endedDigests.add(purgedDigest);
+            runCommand("purge", purgedDigest, "--yes");
+        }
+        claims.stream()
+                .map(Map.Entry::getKey)
+                .distinct()
+                .filter(digest -> !digests.contains(digest))
+                .toList()
+                .forEach(digests::add);
+        runCommand("namespace", "sweep", "films", "--before=" + generation, "--yes", "--wait");
+        runCommand("namespace", "delete", "deleted", "--yes", "--wait");
+        fixture.getAdminClient().updateSettings(Map.of("undo_period", "7d"));
+        runCommand("namespace", "delete", "closed", "--yes");
+    }
+
+    private void runCommand(Object... arguments) {
+        fixture.runCli(arguments).assertSuccess();
+    }
+
+    private Digest putBlob(String namespaceName, int size) {
+        return fixture.getClient()
+                .withNamespace(namespaceName)
+                .put(createContent(size))
+                .digest();
     }
 
     private void saveBlobs(int... sizes) {

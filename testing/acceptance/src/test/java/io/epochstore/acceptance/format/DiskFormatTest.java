@@ -54,7 +54,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * and a migration, and keep this archive.
  */
 @ParameterizedClass(name = "version={0}")
-@ValueSource(ints = {1, 2, 3})
+@ValueSource(ints = {1, 2, 3, 4})
 class DiskFormatTest {
     /** Drops every request, since the addresses in the archive belong to no process. */
     private static final Transport NO_NETWORK = (_, _, _, _, _) -> {};
@@ -134,6 +134,9 @@ class DiskFormatTest {
             assertThat(this.<List<CopyState>>awaitResult(callback -> callback.accept(
                             releasedDigests.stream().map(store::getCopyState).toList())))
                     .allMatch(CopyState.ABSENT::equals);
+            if (version >= 4) {
+                checkClaims(store, map);
+            }
 
             ClusterMap storedMap = awaitResult(callback -> {
                 var config =
@@ -148,6 +151,17 @@ class DiskFormatTest {
         if (version >= 3) {
             checkCacheEntries();
         }
+    }
+
+    private void checkClaims(BlobStore store, ClusterMap map) throws IOException {
+        List<String> lines = Files.readAllLines(directory.resolve(DiskFormatArchive.CLAIMS_FILE));
+
+        assertThat(lines).isNotEmpty().allMatch(line -> {
+            String[] words = line.split(" ", 2);
+            long namespaceId = map.namespaces().findByName(words[1]).id();
+            return this.<Boolean>awaitResult(
+                    callback -> callback.accept(store.findClaim(Digest.parse(words[0]), namespaceId) != null));
+        });
     }
 
     private void checkCacheEntries() throws IOException {
