@@ -42,6 +42,8 @@ A drain of 10 among 240 nodes needs about all 230 others to be sound at that mom
 |---|---|
 | Count a member that lags among the 3 copies of the settled blobs | Chosen. It holds those blobs. The 2 live copies of all blobs still exclude it, so lag delays the end only on two members of one partition |
 | Count a third member that has been silent for less than `down_timeout` | Not built. A drained node would stay safe to stop for 10 s instead of 2 after a crash of that member, which is the window of [a fixed bug](bugs/drained-node-counts-corrupt-copy.md). Reconsider it if a fleet's drain stalls on silent nodes |
+| Remember each partition that has once had 3 responding copies, or accept a later heartbeat as proof of an earlier moment | Rejected. At the decision, a dead third member looks like a paused one, so each is the previous option with another window |
+| Have the peers verify once a drain has stalled, so that 2 copies suffice | Not built. It is the only safe way around a silent third member, but 2 members of each partition must still answer at one moment. For the 2,050 partitions of those 10 nodes, that has the probability 54% at p = 1%, and 0.4% at 3%, and it reads twice the drained data |
 
 A maintenance keeps its rule: beside a substitute without a backfill, both peers are the 2 live copies. Smaller batches have fewer peers.
 

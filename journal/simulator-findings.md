@@ -105,12 +105,12 @@ A bug of the store: [unread-repair-supersedes-claim-record](bugs/unread-repair-s
 
 ## Seed 24004972: a stale summary hides a moved copy (open)
 
-This and the next were the only failures of 30,000 new seeds at `9703f58f`. `OpenSeedsTest` expects both.
+This and the next were the only failures of 30,000 new seeds at `9703f58f`.
 
 `READABLE`. A node lost power, and restarted during read errors that ended at once. It found the summary of a segment whose file was gone, and could not read the next segment, which by the checker held the intact record, probably from a compaction.
 So the copy counted as damaged, and the node answered `DAMAGED_COPY` for at least 0.5 s. A read starts a rescan only for a missing copy, and the restorer attaches content without a write only to such a copy.
 With that one check disabled, the seed passes every other invariant. Treating a copy whose segment file is gone as missing should fix it, and was not tried.
 
-## Seed 24024793: a relabel without a blocker (open)
+## Seed 24024793: a relabel without a blocker
 
-`OPERATION_PROGRESS`. All four nodes were stopped, and the map still had them `UP`. A relabel was accepted, and stayed `running` with no blocker. No partition was unsettled. The cause was not traced further.
+A bug of status: [relabel-has-no-blocker](bugs/relabel-has-no-blocker.md).

@@ -5,6 +5,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Reads, writes and "not found"
 
+- [full-cluster-expires-checked-blobs](full-cluster-expires-checked-blobs.md)
+- [node-outage-expires-checked-blobs](node-outage-expires-checked-blobs.md)
 - [corrupt-unsaved-write-blocks-partition](corrupt-unsaved-write-blocks-partition.md)
 - [declared-drained-node-keeps-blobs](declared-drained-node-keeps-blobs.md)
 - [declared-loss-skips-drained-holder](declared-loss-skips-drained-holder.md)
@@ -37,6 +39,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Copy counts and "safe to stop"
 
+- [substitute-counts-twice](substitute-counts-twice.md)
+- [resumed-member-restores-safe-to-stop](resumed-member-restores-safe-to-stop.md)
+- [retire-accepts-earlier-verification](retire-accepts-earlier-verification.md)
 - [caught-up-member-counts-for-missed-writes](caught-up-member-counts-for-missed-writes.md)
 - [copy-count-too-high](copy-count-too-high.md)
 - [damage-of-different-blobs-counts-twice](damage-of-different-blobs-counts-twice.md)
@@ -75,6 +80,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Operations and the admin API
 
+- [lagging-node-stalls-safety-check](lagging-node-stalls-safety-check.md)
+- [relabel-has-no-blocker](relabel-has-no-blocker.md)
+- [add-done-during-held-return](add-done-during-held-return.md)
 - [add-done-without-share](add-done-without-share.md)
 - [added-node-stays-retiring](added-node-stays-retiring.md)
 - [advised-retire-needs-former-holder](advised-retire-needs-former-holder.md)
@@ -201,6 +209,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Store, space, sync and repair
 
+- [full-cluster-cannot-be-marked](full-cluster-cannot-be-marked.md)
 - [aborted-uploads-leave-staged-files](aborted-uploads-leave-staged-files.md)
 - [checkpoint-loss-is-reported-twice](checkpoint-loss-is-reported-twice.md)
 - [closed-gate-keeps-one-copy](closed-gate-keeps-one-copy.md)

@@ -145,7 +145,11 @@ public final class CopyRule {
             return true;
         }
         int substituteId = assignment.current().getNodeId(set.listNodeIds().indexOf(memberId));
-        return map.hasVersion3Rules() && assignment.isDeferred(substituteId) && isCounted.test(substituteId);
+        // A substitute that was a member of the set, in another slot, already counts for itself.
+        return map.hasVersion3Rules()
+                && assignment.isDeferred(substituteId)
+                && isCounted.test(substituteId)
+                && !(map.hasVersion5Rules() && canAcknowledge(set, substituteId));
     }
 
     /** Whether the node is a member that has been live in {@code set}. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param id a small number that is never reused, even if the name is
  * @param incarnation the epoch of the node's latest registration (P1)
  * @param storeIncarnation the epoch of its first registration with the present {@code storeId}
- * @param stopRequestEpoch the epoch of the maintenance request that it is in (P8), or 0
+ * @param stopRequestEpoch the epoch of the request for the maintenance or, since version 5, the drain or retire that it is in (P8), or 0
  * @param lossEpoch the epoch in which it last became {@code FAILED} or registered without some of its data, or 0. It
  *     acknowledges no write below that epoch (P9).
  * @param isLossDeclared whether it is {@code FAILED}, and an operator has accepted the loss of its copies (P5)

@@ -40,7 +40,8 @@ public final class ReportRule {
             }
         }
         for (int assignedNodeId : assignment.listAssignedNodeIds()) {
-            long requestEpoch = map.getNode(assignedNodeId).stopRequestEpoch();
+            NodeInfo node = map.getNode(assignedNodeId);
+            long requestEpoch = node.state().isMaintenance() || !map.hasVersion5Rules() ? node.stopRequestEpoch() : 0;
             if (syncedEpoch < requestEpoch && requestEpoch <= reportEpoch) {
                 return true;
             }

@@ -10,11 +10,20 @@ public interface RequestHandler {
     void handleRequest(Request request, Consumer<Response> responder);
 
     /**
-     * The method that servers call. A handler that queues work overrides it, to drop that work once it has expired.
+     * A handler that queues work overrides this, to drop that work once it has expired.
      *
      * @param deadlineNanos when the client stops waiting, on the loop's clock, or {@code Deadline.NONE}
      */
     default void handleRequest(Request request, long deadlineNanos, Consumer<Response> responder) {
         handleRequest(request, responder);
+    }
+
+    /**
+     * The method that servers call. A handler that takes a request as a sign of life overrides it.
+     *
+     * @param sendNanos for a {@code CONTROL} request, the latest time on the loop's clock at which the client can have sent it
+     */
+    default void handleRequest(Request request, long sendNanos, long deadlineNanos, Consumer<Response> responder) {
+        handleRequest(request, deadlineNanos, responder);
     }
 }

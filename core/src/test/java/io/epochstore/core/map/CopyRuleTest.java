@@ -88,6 +88,22 @@ class CopyRuleTest {
                 .isEqualTo(1);
     }
 
+    @Test
+    void substituteThatWasAMemberOfTheSetDoesNotAlsoCountForAFullMember() {
+        ClusterMap withFullNode = createMap(createNode(2, 1, 1, NodeHealth.UP).withFull(true));
+        var assignment = new Assignment(
+                createSet(12, 0, 1, 4, 3),
+                List.of(createSet(5, 8, 1, 2, 4), createSet(8, 12, 1, 2, 3)),
+                List.of(new SyncedEpoch(1, 5), new SyncedEpoch(2, 5)),
+                List.of(4),
+                5);
+
+        // Nodes 1 and 4 may have saved a write that node 2 has refused.
+        assertThat(CopyRule.countCopiesOfWrites(
+                        withFullNode, assignment, assignment.previous().getFirst(), id -> id != 1, _ -> true))
+                .isEqualTo(1);
+    }
+
     private int countCopies(Assignment assignment, boolean isUpToDate, Integer... countedIds) {
         return CopyRule.countCopies(map, assignment, Set.of(countedIds)::contains, _ -> isUpToDate);
     }

@@ -35,6 +35,7 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,9 @@ final class AdmissionProbe {
     /** The command for the evidence so far, and the partitions for which that shows too few copies. */
     private record Evaluation(Command command, Outlook outlook, List<Integer> shortPartitions) {}
 
+    /** What an evaluation depends on. The free space changes with every heartbeat, and no probe waits for it. */
+    private record EvaluationInput(long appliedIndex, AdmissionEvidence evidence, AdmissionEvidence bestEvidence) {}
+
     private final EventLoop loop;
     private final Transport transport;
     private final LocalLedger ledger;
@@ -94,6 +98,8 @@ final class AdmissionProbe {
     private int pendingCount;
 
     private boolean isFinished;
+    private @Nullable EvaluationInput lastInput;
+    private @Nullable Evaluation lastEvaluation;
 
     /** Null while an evaluation runs, and once the probe has finished. */
     private EventLoop.@Nullable Timer evaluationTimer;
@@ -236,8 +242,16 @@ final class AdmissionProbe {
         // Until the first timeout, a refusal waits for the pings, so that it names only the nodes that cause it.
         boolean isLate = hasAllResponses || getElapsedNanos() > TIMEOUT_NANOS;
         AdmissionEvidence bestEvidence = isLate ? predictBestEvidence() : evidence;
-        loop.offload(() -> evaluateRemoval(state, evidence, bestEvidence, timeMillis), evaluation -> {
-            boolean isAwaitingProbes = requestSyncs(evaluation.shortPartitions()) || !hasAllResponses;
+        var input = new EvaluationInput(ledger.getAppliedIndex(), evidence.withoutSpace(), bestEvidence.withoutSpace());
+        // An evaluation visits all of the request's partitions, so a wait for one slow node must not repeat it.
+        Evaluation unchanged = input.equals(lastInput) ? lastEvaluation : null;
+        Supplier<Evaluation> task =
+                () -> unchanged != null ? unchanged : evaluateRemoval(state, evidence, bestEvidence, timeMillis);
+        loop.offload(task, evaluation -> {
+            lastInput = input;
+            lastEvaluation = evaluation;
+            boolean isAwaitingProbes =
+                    (unchanged == null && requestSyncs(evaluation.shortPartitions())) || !hasAllResponses;
             isFinished = switch (evaluation.outlook()) {
                 case ADMITTED -> true;
                 case AWAITS_PROBES -> !isAwaitingProbes;

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
+import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.MapDelta;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LedgerRequest;
@@ -116,11 +117,16 @@ public final class Coordinator implements RequestHandler, LogListener {
 
     @Override
     public void handleRequest(Request request, Consumer<Response> responder) {
+        handleRequest(request, loop.readNanos(), Deadline.NONE, responder);
+    }
+
+    @Override
+    public void handleRequest(Request request, long sendNanos, long deadlineNanos, Consumer<Response> responder) {
         switch (request) {
             case LedgerRequest.ProbeMajority probe -> responder.accept(probes.answerProbe(probe));
-            case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat));
+            case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat, sendNanos));
             case LedgerRequest.ReportDiagnostics report -> {
-                diagnostics.recordReport(ledger.getMap(), report, loop.readNanos());
+                diagnostics.recordReport(ledger.getMap(), report, sendNanos);
                 responder.accept(Response.DONE);
             }
             case LedgerRequest.GetMemberView _ -> responder.accept(memberViews.createView());
@@ -133,9 +139,9 @@ public final class Coordinator implements RequestHandler, LogListener {
         }
     }
 
-    private Response handleHeartbeat(LedgerRequest.Heartbeat heartbeat) {
+    private Response handleHeartbeat(LedgerRequest.Heartbeat heartbeat, long sendNanos) {
         LogStatus status = ledger.getStatus();
-        if (heartbeats.recordHeartbeat(heartbeat) && status.isLeader()) {
+        if (heartbeats.recordHeartbeat(heartbeat, sendNanos) && status.isLeader()) {
             reports.addReports(heartbeat);
         }
         return new Response.HeartbeatAck(

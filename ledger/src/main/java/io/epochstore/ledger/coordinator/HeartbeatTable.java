@@ -75,13 +75,13 @@ final class HeartbeatTable {
     }
 
     /** Returns false if the heartbeat is outdated or from a node that this member does not know. */
-    boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat) {
+    boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat, long sendNanos) {
         NodeTracker tracker = trackers.get(heartbeat.nodeId());
         CredentialStatus credentials = heartbeat.credentials();
         if (tracker == null && credentials != null && trackedMap.findNode(heartbeat.nodeId()) != null) {
             retiredReports.put(heartbeat.nodeId(), new RetiredReport(credentials, loop.readNanos()));
         }
-        if (tracker == null || !tracker.recordHeartbeat(heartbeat, loop.readNanos())) {
+        if (tracker == null || !tracker.recordHeartbeat(heartbeat, sendNanos, loop.readNanos())) {
             return false;
         }
         if (heartbeat.partitionUsage() != null || heartbeat.statistics().blobCount() == 0) {

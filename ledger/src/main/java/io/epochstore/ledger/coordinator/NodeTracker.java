@@ -53,24 +53,31 @@ final class NodeTracker {
         }
     }
 
-    /** Returns false if the heartbeat is from an earlier incarnation, or was overtaken by one of a later epoch. */
-    boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat, long nowNanos) {
+    /**
+     * Returns false if the heartbeat is from an earlier incarnation, or was overtaken by one of a later epoch. It is a sign of life only
+     * at {@code sendNanos}: a pause of this member, or a network partition, may have delayed it until after the node's crash.
+     */
+    boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat, long sendNanos, long nowNanos) {
         if (heartbeat.incarnation() != incarnation || heartbeat.epoch() < adoptedEpoch) {
             return false;
         }
         lastHeartbeat = heartbeat;
-        lastHeardNanos = nowNanos;
+        lastHeardNanos = selectLaterTime(lastHeardNanos, sendNanos);
         adoptedEpoch = heartbeat.epoch();
         if (heartbeat.isDiskHealthy()) {
             if (!isResponsive(nowNanos)) {
                 pings.clearFailures();
             }
-            lastHealthyNanos = nowNanos;
+            lastHealthyNanos = hasHealthyHeartbeat ? selectLaterTime(lastHealthyNanos, sendNanos) : sendNanos;
             hasHealthyHeartbeat = true;
         }
         updateContents(heartbeat, nowNanos);
         updateTraffic(heartbeat.statistics(), nowNanos);
         return true;
+    }
+
+    private static long selectLaterTime(long firstNanos, long secondNanos) {
+        return secondNanos - firstNanos > 0 ? secondNanos : firstNanos;
     }
 
     PingHistory getPingHistory() {

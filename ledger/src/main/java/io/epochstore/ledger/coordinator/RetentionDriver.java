@@ -17,6 +17,7 @@ final class RetentionDriver {
     private final EventLoop loop;
     private final LocalLedger ledger;
     private final LossFence fence;
+    private final ExpiryHold hold;
     private final DecisionSubmitter tickSubmitter;
     private final DecisionSubmitter completionSubmitter;
 
@@ -27,6 +28,7 @@ final class RetentionDriver {
         this.loop = loop;
         this.ledger = ledger;
         fence = new LossFence(loop, transport, ledger, () -> {});
+        hold = new ExpiryHold(loop, ledger);
         tickSubmitter = new DecisionSubmitter(loop, ledger);
         completionSubmitter = new DecisionSubmitter(loop, ledger);
     }
@@ -35,6 +37,7 @@ final class RetentionDriver {
     void adoptState(LedgerState oldState, LedgerState state) {
         if (state.retention().tickNumber() != oldState.retention().tickNumber()) {
             tickTimer.resetTimer();
+            hold.startInterval();
             if (ledger.isLeader()) {
                 tickTimer.startTimer(loop.readNanos());
                 // Polling alone would lengthen each short interval by a large fraction.
@@ -44,6 +47,7 @@ final class RetentionDriver {
     }
 
     void submitDueCommands(NavigableMap<Integer, NodeObservation> observations) {
+        hold.evaluateOutage(observations);
         submitTickIfDue();
         if (!ledger.isLeader()) {
             return;
@@ -69,10 +73,20 @@ final class RetentionDriver {
     private void submitTickIfDue() {
         LedgerState state = ledger.getState();
         long intervalNanos = getIntervalNanos();
-        if (tickTimer.hasHeldFor(ledger.isLeader(), intervalNanos, loop.readNanos()) && RetentionTick.isNeeded(state)) {
-            tickSubmitter.submitDecision(new Command.Tick(
-                    loop.readWallClockMillis(), state.retention().tickNumber() + 1, intervalNanos));
+        if (!tickTimer.hasHeldFor(ledger.isLeader(), intervalNanos, loop.readNanos())
+                || !RetentionTick.isNeeded(state)) {
+            return;
         }
+        long heldNanos = 0;
+        if (state.map().hasVersion5Rules()) {
+            heldNanos = hold.isHolding() ? intervalNanos : Math.min(intervalNanos, hold.getEndedOutageNanos());
+        } else if (hold.isHolding()
+                || !tickTimer.hasRunFor(intervalNanos + hold.getEndedOutageNanos(), loop.readNanos())) {
+            // A tick of version 4 counts for all periods, so it can only be postponed.
+            return;
+        }
+        tickSubmitter.submitDecision(new Command.Tick(
+                loop.readWallClockMillis(), state.retention().tickNumber() + 1, intervalNanos, heldNanos));
     }
 
     private long getIntervalNanos() {

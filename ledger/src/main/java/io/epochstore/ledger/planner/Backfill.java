@@ -142,7 +142,7 @@ final class Backfill {
         return slot >= 0
                 && isLagging(partition, homeId)
                 && (plan.isGateStalled(partition)
-                        || selector.selectSubstitute(partition, slot, 0) == PartitionRecord.NO_NODE);
+                        || selector.selectSubstituteOfFullMember(partition, slot) == PartitionRecord.NO_NODE);
     }
 
     private boolean isLagging(int partition, int nodeId) {

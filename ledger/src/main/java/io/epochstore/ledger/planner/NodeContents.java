@@ -24,8 +24,10 @@ public record NodeContents(
     /** Returns the damaged and the lagging partitions, in ascending order. */
     List<Integer> listDeficientPartitions() {
         return Stream.concat(damagedPartitions.stream(), laggingPartitions.stream())
-                .distinct()
+                .mapToInt(Integer::intValue)
                 .sorted()
+                .distinct()
+                .boxed()
                 .toList();
     }
 

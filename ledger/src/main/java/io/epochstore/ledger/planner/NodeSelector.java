@@ -2,6 +2,8 @@ package io.epochstore.ledger.planner;
 
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.ReplicaSet;
 import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.random.RandomGenerator;
@@ -66,12 +68,41 @@ final class NodeSelector {
 
     /** Chooses as for a home, so that the writes that the substitute takes are in the right location if repair follows. */
     int selectSubstitute(int partition, int slot, long requiredBytes) {
+        return selectSubstitute(partition, slot, id -> layout.hasSpace(id, requiredBytes));
+    }
+
+    /**
+     * As {@link #selectSubstitute}, for a member that is full. A nearly full node takes no slot that would leave fewer than two members
+     * with all of the partition's blobs. It would soon be full too, and no set could then renew both the older blobs and the newer.
+     */
+    int selectSubstituteOfFullMember(int partition, int slot) {
+        boolean needsSpareBytes = splitsPartition(partition, slot);
+        return selectSubstitute(
+                partition, slot, id -> layout.hasSpace(id, 0) && (!needsSpareBytes || layout.getSpareBytes(id) > 0));
+    }
+
+    /** Whether a full node already has a substitute in another slot, or this slot's substitute has writes that a full member lacks. */
+    private boolean splitsPartition(int partition, int slot) {
+        Assignment assignment = layout.getAssignment(partition);
+        boolean isSubstitute = assignment.isDeferred(layout.getMemberId(partition, slot));
+        for (int index = 0; index < ReplicaSet.SIZE - 1; index++) {
+            int otherSlot = Layout.getOtherSlot(slot, index);
+            int memberId = layout.getMemberId(partition, otherSlot);
+            if ((assignment.isDeferred(memberId) && layout.isFull(layout.getHomeId(partition, otherSlot)))
+                    || (isSubstitute && layout.isFull(memberId))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int selectSubstitute(int partition, int slot, IntPredicate hasSpace) {
         return selectNode(
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 0)),
                 getLiveMemberId(partition, Layout.getOtherSlot(slot, 1)),
                 true,
                 _ -> 0,
-                id -> layout.hasSpace(id, requiredBytes) && !layout.isUsed(partition, id));
+                id -> hasSpace.test(id) && !layout.isUsed(partition, id));
     }
 
     /** Chooses a home for an empty partition whose other homes, so far, are the two peers. */

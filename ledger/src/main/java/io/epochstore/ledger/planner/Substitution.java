@@ -2,6 +2,7 @@ package io.epochstore.ledger.planner;
 
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.Move;
@@ -38,10 +39,46 @@ final class Substitution {
         }
         for (int slot = 0; slot < ReplicaSet.SIZE && !plan.isDecided(partition); slot++) {
             if (layout.isFull(layout.getMemberId(partition, slot))) {
-                addSubstitute(partition, slot);
+                int substituteId = selector.selectSubstituteOfFullMember(partition, slot);
+                if (substituteId != NO_NODE) {
+                    plan.addMove(Move.Kind.SUBSTITUTE, partition, slot, substituteId);
+                }
             }
         }
+        if (!plan.isDecided(partition)) {
+            reinstateHolder(partition);
+        }
         backfill.planUrgentCopy(partition);
+    }
+
+    /**
+     * Only current members acknowledge a renewal, and a full one cannot fetch a blob for that. So while fewer than two of them have the
+     * older blobs, a full member that lacks those yields to a full node that has them. The node that left last goes first, since it
+     * has the most.
+     */
+    private void reinstateHolder(int partition) {
+        Assignment assignment = layout.getAssignment(partition);
+        long holderCount = assignment.current().listNodeIds().stream()
+                .filter(id -> layout.isLive(id) && assignment.hasEverSynced(id))
+                .count();
+        if (holderCount >= ReplicaSet.WRITE_QUORUM) {
+            return;
+        }
+        for (ReplicaSet set : assignment.previous().reversed()) {
+            for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
+                int memberId = layout.getMemberId(partition, slot);
+                int holderId = set.getNodeId(slot);
+                boolean isHome = holderId == layout.getHomeId(partition, slot);
+                if (layout.isFull(memberId)
+                        && !assignment.hasEverSynced(memberId)
+                        && assignment.hasEverSynced(holderId)
+                        && layout.isAvailable(holderId)
+                        && (isHome || !layout.isUsed(partition, holderId))) {
+                    plan.addMove(isHome ? Move.Kind.RETURN : Move.Kind.SUBSTITUTE, partition, slot, holderId);
+                    return;
+                }
+            }
+        }
     }
 
     /** Returns a slot whose member is not live, or one of two whose members are silent, since two stop all writes. */

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param responders the incarnation of each node that answered a probe, by node ID
  * @param spaceByNodeId from the latest heartbeats
  * @param unavailableDigests those of the request's digests that a node has failed to fetch from any holder
- * @param deficientPartitions by node ID, the partitions in which the node is known to have damaged copies or to lack blobs
+ * @param deficientPartitions by node ID, the partitions in which the node is known to have damaged copies or to lack blobs, in ascending order
  * @param sync null if no node was asked to sync, which takes all to be up to date
  */
 public record AdmissionEvidence(
@@ -70,6 +70,11 @@ public record AdmissionEvidence(
         return new AdmissionEvidence(responders, spaceByNodeId, unavailableDigests, deficientPartitions, newSync);
     }
 
+    public AdmissionEvidence withoutSpace() {
+        return new AdmissionEvidence(
+                responders, Collections.emptyNavigableMap(), unavailableDigests, deficientPartitions, sync);
+    }
+
     boolean isUpToDate(ClusterMap map, int nodeId, int partition) {
         if (sync == null) {
             return true;
@@ -95,6 +100,6 @@ public record AdmissionEvidence(
     }
 
     boolean isDeficient(int nodeId, int partition) {
-        return deficientPartitions.getOrDefault(nodeId, List.of()).contains(partition);
+        return containsPartition(deficientPartitions, nodeId, partition);
     }
 }

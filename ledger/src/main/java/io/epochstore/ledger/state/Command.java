@@ -158,10 +158,18 @@ public sealed interface Command {
     @Since(4)
     record ConfirmFence(long epoch) implements Command {}
 
-    /** R7: {@code intervalNanos} have passed on the leader's monotonic clock since it applied the previous tick. */
+    /**
+     * R7: {@code intervalNanos} have passed on the leader's monotonic clock since it applied the previous tick.
+     *
+     * @param heldNanos the part of the interval that does not count for expiry, sweeps and shorter retentions, since faults prevented renewals
+     */
     @Tag(31)
     @Since(4)
-    record Tick(long timeMillis, long tickNumber, long intervalNanos) implements Command {}
+    record Tick(
+            long timeMillis,
+            long tickNumber,
+            long intervalNanos,
+            @Since(5) long heldNanos) implements Command {}
 
     /** Sets the flag of each namespace that still has the quota on which the leader decided. */
     @Tag(32)

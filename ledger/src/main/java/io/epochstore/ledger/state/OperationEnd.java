@@ -51,7 +51,7 @@ final class OperationEnd {
         if (type == OperationType.MAINTENANCE && node.state() == NodeState.ENTERING_MAINTENANCE) {
             draft.putNode(node.withState(NodeState.MAINTENANCE, node.stopRequestEpoch()));
         } else if (type == OperationType.DRAIN && node.state() == NodeState.DRAINING) {
-            draft.putNode(node.withState(NodeState.DRAINED, 0));
+            draft.putNode(node.withState(NodeState.DRAINED, node.stopRequestEpoch()));
         } else if (type == OperationType.RETIRE && node.state() != NodeState.RETIRED) {
             draft.putNode(node.withState(NodeState.RETIRED, 0).withRetiring(false));
             draft.addRetiredStoreId(node.storeId());

@@ -230,6 +230,9 @@ final class OperationStart {
                 // The new request epoch voids the heartbeats that answered for the previous age.
                 draft.putNode(node.withState(nextState, draft.getEpoch(), request.verificationMaxAgeNanos()));
             }
+            if (isNewRemoval(node, nextState)) {
+                draft.putNode(node.withState(nextState, draft.getEpoch()));
+            }
             if (request.type() == OperationType.RETIRE || request.type() == OperationType.RESUME) {
                 draft.setRetiring(nodeId, request.type() == OperationType.RETIRE && node.state() != NodeState.RETIRED);
             }
@@ -255,6 +258,13 @@ final class OperationStart {
         Replacement.supersedeSetsOf(draft, enteringIds);
         Replacement.supersedeSetsAfterMaintenance(draft, nodeIds);
         return isNewDecision;
+    }
+
+    /** Whether a drain or retire is new for the node, so that its peers' earlier verifications no longer count (P8). */
+    private boolean isNewRemoval(NodeInfo node, NodeState nextState) {
+        return state.map().hasVersion5Rules()
+                && (nextState == NodeState.DRAINING || nextState == NodeState.DRAINED)
+                && (nextState != node.state() || (request.type() == OperationType.RETIRE && !node.isRetiring()));
     }
 
     /** Takes the request's nodes from the active operations that lead them to another state. */

@@ -8,6 +8,7 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** P8: decides whether a drain, maintenance or retire is accepted. */
 public final class RemovalAdmission {
@@ -26,8 +28,11 @@ public final class RemovalAdmission {
     private final ClusterMap map;
     private final OperationType type;
     private final Set<Integer> nodeIds;
+    private final NodeFilter namedNodes;
     private final AdmissionEvidence evidence;
     private final CopyCounting counting;
+    private @Nullable List<Integer> concernedPartitions;
+    private @Nullable List<Blocker> blockersIfUpToDate;
 
     RemovalAdmission(LedgerState state, OperationType type, Set<Integer> nodeIds, AdmissionEvidence evidence) {
         this(state, type, nodeIds, evidence, CopyCounting.forCommands(state.map()));
@@ -44,6 +49,7 @@ public final class RemovalAdmission {
         this.map = state.map();
         this.type = type;
         this.nodeIds = nodeIds;
+        this.namedNodes = new NodeFilter(nodeIds);
         this.evidence = evidence;
     }
 
@@ -59,23 +65,29 @@ public final class RemovalAdmission {
 
     /** Returns the partitions whose copies the request concerns. */
     public List<Integer> listPartitions() {
-        NodeFilter filter = new NodeFilter(nodeIds);
+        if (concernedPartitions == null) {
+            concernedPartitions = collectPartitions();
+        }
+        return concernedPartitions;
+    }
+
+    private List<Integer> collectPartitions() {
         // A drained node keeps its copies and serves them, so a drain does not concern the partitions that it has left.
         return SafetyCheck.listPartitions(
                 state,
-                filter,
-                partition -> filter.isAssignedTo(state, partition)
+                namedNodes,
+                partition -> namedNodes.isAssignedTo(state, partition)
                         || (type != OperationType.DRAIN && hasFormerHolder(partition)));
     }
 
     /** Whether the request is safe if all counted members are up to date. */
     public boolean isSafeIfUpToDate() {
-        return findBlockersIfUpToDate(listPartitions()).isEmpty();
+        return findBlockersIfUpToDate().isEmpty();
     }
 
     /** Whether only a missing cover would refuse the request if all counted members were up to date. */
     public boolean lacksOnlyCover() {
-        List<Blocker> blockers = findBlockersIfUpToDate(listPartitions());
+        List<Blocker> blockers = findBlockersIfUpToDate();
         return blockers.size() == 1 && blockers.getFirst().code() == Blocker.Code.NO_COVER;
     }
 
@@ -90,7 +102,7 @@ public final class RemovalAdmission {
 
     /** Whether the request lacks only copies that counted current members are making. */
     public boolean awaitsCatchUp() {
-        List<Blocker> blockers = findBlockersIfUpToDate(listPartitions());
+        List<Blocker> blockers = findBlockersIfUpToDate();
         return !blockers.isEmpty()
                 && blockers.stream().allMatch(blocker -> blocker.code() == Blocker.Code.TOO_FEW_COPIES)
                 && listShortPartitions().stream().allMatch(this::hasEnoughReceivers);
@@ -114,7 +126,7 @@ public final class RemovalAdmission {
     /** Returns what makes the request unsafe; empty if it is admitted. */
     List<Blocker> findBlockers() {
         List<Integer> partitions = listPartitions();
-        List<Blocker> blockers = findBlockersIfUpToDate(partitions);
+        List<Blocker> blockers = findBlockersIfUpToDate();
         if (!blockers.isEmpty()) {
             return blockers;
         }
@@ -124,7 +136,14 @@ public final class RemovalAdmission {
                 (id, partition) -> isCounted(id, partition) && evidence.isUpToDate(map, id, partition));
     }
 
-    private List<Blocker> findBlockersIfUpToDate(List<Integer> partitions) {
+    private List<Blocker> findBlockersIfUpToDate() {
+        if (blockersIfUpToDate == null) {
+            blockersIfUpToDate = collectBlockersIfUpToDate(listPartitions());
+        }
+        return blockersIfUpToDate;
+    }
+
+    private List<Blocker> collectBlockersIfUpToDate(List<Integer> partitions) {
         List<Integer> uncoveredPartitions = listUncoveredPartitions(partitions);
         List<Blocker> blockers = new ArrayList<>(
                 findCopyBlockers(map, omitAwaitingCover(partitions, uncoveredPartitions), this::isCounted, counting));
@@ -164,20 +183,21 @@ public final class RemovalAdmission {
     /** Whether the writes of a set may have too few copies, because members have not shown that they are up to date. */
     private boolean isUnproven(int partition) {
         Assignment assignment = map.getAssignment(partition);
-        List<ReplicaSet> sets = Stream.concat(assignment.previous().stream(), Stream.of(assignment.current()))
-                .filter(set -> evidence.isProbed(map, set))
-                .toList();
-        boolean mayHoldWrites = hasFormerHolder(partition)
-                || sets.stream().anyMatch(set -> set.listNodeIds().stream().anyMatch(nodeIds::contains));
-        return mayHoldWrites
-                && sets.stream()
-                        .anyMatch(set -> CopyRule.countCopiesOfWrites(
-                                        map,
-                                        assignment,
-                                        set,
-                                        id -> isCounted(id, partition),
-                                        id -> evidence.isUpToDate(map, id, partition))
-                                < SafetyCheck.MIN_LIVE_COPIES);
+        boolean mayHoldWrites = false;
+        boolean lacksCopies = false;
+        for (ReplicaSet set : assignment.isSettled() ? List.of(assignment.current()) : assignment.listSets()) {
+            if (evidence.isProbed(map, set)) {
+                mayHoldWrites |= namedNodes.intersectsSet(set);
+                lacksCopies |= CopyRule.countCopiesOfWrites(
+                                map,
+                                assignment,
+                                set,
+                                id -> isCounted(id, partition),
+                                id -> evidence.isUpToDate(map, id, partition))
+                        < SafetyCheck.MIN_LIVE_COPIES;
+            }
+        }
+        return lacksCopies && (mayHoldWrites || hasFormerHolder(partition));
     }
 
     /** A declared loss ends when the node returns, which it can do while it is in maintenance. */
@@ -275,14 +295,17 @@ public final class RemovalAdmission {
     private static List<Blocker> createCopyBlockers(
             ClusterMap map, List<Integer> unsafePartitions, HolderFilter filter) {
         Map<List<String>, List<Integer>> partitionsByCause = new LinkedHashMap<>();
+        Map<List<Integer>, List<Integer>> groupsByNodeIds = new HashMap<>();
         for (int partition : unsafePartitions) {
             Assignment assignment = map.getAssignment(partition);
-            List<String> names = assignment.listAssignedNodeIds().stream()
-                    .filter(id -> !assignment.isDeferred(id) && !filter.isCounted(id, partition))
-                    .map(id -> map.getNode(id).name())
-                    .sorted()
-                    .toList();
-            partitionsByCause.computeIfAbsent(names, _ -> new ArrayList<>()).add(partition);
+            List<Integer> uncountedIds = new ArrayList<>(assignment.listAssignedNodeIds());
+            uncountedIds.removeIf(id -> assignment.isDeferred(id) || filter.isCounted(id, partition));
+            groupsByNodeIds
+                    .computeIfAbsent(
+                            uncountedIds,
+                            ids -> partitionsByCause.computeIfAbsent(
+                                    map.listNames(ids).stream().sorted().toList(), _ -> new ArrayList<>()))
+                    .add(partition);
         }
         return partitionsByCause.entrySet().stream()
                 .sorted(Comparator.comparingInt(entry -> -entry.getValue().size()))

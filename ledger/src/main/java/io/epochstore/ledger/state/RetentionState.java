@@ -34,7 +34,12 @@ public record RetentionState(
     static final int MAX_GENERATIONS = 256;
 
     /** A generation whose age counts from {@code startNanos}, the first tick after its fence. That is null until then. */
-    public record Generation(long epoch, @Nullable Long startNanos) {}
+    public record Generation(long epoch, @Nullable Long startNanos) {
+        /** Takes {@code delayNanos} off its age. */
+        Generation withLaterStart(long delayNanos) {
+            return startNanos == null ? this : new Generation(epoch, startNanos + delayNanos);
+        }
+    }
 
     public List<Generation> listGenerations(long namespaceId) {
         return generationsByNamespaceId.getOrDefault(namespaceId, List.of());

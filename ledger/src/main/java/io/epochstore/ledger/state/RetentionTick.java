@@ -21,6 +21,8 @@ public final class RetentionTick {
     private final Command.Tick command;
     private final RetentionState retention;
     private final boolean isPaused;
+    private final long heldNanos;
+    private final boolean isHeld;
     private final NavigableMap<Long, List<Generation>> generationsByNamespaceId = new TreeMap<>();
     private final NavigableMap<Long, Long> undoStartsByOperationId = new TreeMap<>();
     private final List<String> decisions = new ArrayList<>();
@@ -31,6 +33,8 @@ public final class RetentionTick {
         this.command = command;
         this.retention = state.retention().withNextTick(command.intervalNanos());
         this.isPaused = isDeletionPaused(state.map().settings());
+        this.heldNanos = Math.clamp(command.heldNanos(), 0, command.intervalNanos());
+        this.isHeld = heldNanos == command.intervalNanos();
     }
 
     /** Whether anything depends on the ledger time. Otherwise the leader proposes no tick. */
@@ -38,6 +42,18 @@ public final class RetentionTick {
         return state.map().namespaces().entries().stream().anyMatch(Namespace::hasRetention)
                 || state.listRetentionOperations().stream()
                         .anyMatch(operation -> operation.getType().hasUndoPeriod());
+    }
+
+    /** Whether a period runs that the leader holds while faults prevent renewals. */
+    public static boolean hasHoldablePeriods(LedgerState state) {
+        return state.map().namespaces().entries().stream()
+                        .anyMatch(namespace -> namespace.hasRetention() && !namespace.isClosed())
+                || state.listRetentionOperations().stream().anyMatch(RetentionTick::isHoldable);
+    }
+
+    /** A deletion is not held, since a closed namespace takes no renewals anyway. */
+    public static boolean isHoldable(Operation operation) {
+        return operation.getType().hasUndoPeriod() && operation.getType() != OperationType.DELETE_NAMESPACE;
     }
 
     public static boolean isDeletionPaused(Settings settings) {
@@ -83,8 +99,11 @@ public final class RetentionTick {
             if (!operation.getType().hasUndoPeriod() || operation.epoch() > retention.fencedEpoch()) {
                 continue;
             }
-            long startNanos = retention.undoStartsByOperationId().getOrDefault(operation.id(), retention.timeNanos());
-            if (isPaused || !retention.hasElapsed(startNanos, undoNanos)) {
+            Long oldStartNanos = retention.undoStartsByOperationId().get(operation.id());
+            long startNanos = oldStartNanos == null
+                    ? retention.timeNanos()
+                    : oldStartNanos + (isHoldable(operation) ? heldNanos : 0);
+            if (isPaused || (isHeld && isHoldable(operation)) || !retention.hasElapsed(startNanos, undoNanos)) {
                 undoStartsByOperationId.put(operation.id(), startNanos);
                 continue;
             }
@@ -125,12 +144,16 @@ public final class RetentionTick {
         boolean isExpiring = namespace.hasRetention() && !namespace.isClosed();
         long cutoff = namespace.cutoff();
         List<Generation> generations = new ArrayList<>();
-        for (Generation generation : retention.listGenerations(namespace.id())) {
+        for (Generation oldGeneration : retention.listGenerations(namespace.id())) {
+            Generation generation = oldGeneration.withLaterStart(heldNanos);
             generations.add(
                     generation.startNanos() == null && generation.epoch() <= retention.fencedEpoch()
                             ? new Generation(generation.epoch(), retention.timeNanos())
                             : generation);
-            if (isExpiring && !isPaused && retention.hasElapsed(generation.startNanos(), namespace.retentionNanos())) {
+            if (isExpiring
+                    && !isPaused
+                    && !isHeld
+                    && retention.hasElapsed(generation.startNanos(), namespace.retentionNanos())) {
                 cutoff = generation.epoch();
             }
         }

@@ -102,7 +102,8 @@ final class CopyCounter {
         Map<Integer, ServingNode> nodes = new HashMap<>();
         map.nodes().forEach(node -> {
             NodeObservation observed = observation.getNode(node.id());
-            boolean hasStopped = observed.isSilent() && (suspectIds.contains(node.id()) || observed.hasDiskFault());
+            boolean hasStopped =
+                    !observed.isResponsive() && (suspectIds.contains(node.id()) || observed.hasDiskFault());
             boolean isOutdated =
                     observed.lastHeartbeat() == null || observed.heartbeatAgeNanos() >= MAX_HEARTBEAT_AGE_NANOS;
             if (node.isLive() && observed.reachability().isReachable() && !hasStopped && !isOutdated) {

@@ -44,7 +44,10 @@ final class CoverAnalysis {
 
     /** A node that is {@code UP} counts until it is known to be silent, and any other once it is known to serve. */
     static boolean canAnswer(NodeInfo node, ClusterObservation observation) {
-        NodeObservation observed = observation.getNode(node.id());
+        return canAnswer(node, observation.getNode(node.id()));
+    }
+
+    static boolean canAnswer(NodeInfo node, NodeObservation observed) {
         return node.health() == NodeHealth.UP
                 ? !observed.isSilent() && observed.reachability().isReachable()
                 : observed.isServing();

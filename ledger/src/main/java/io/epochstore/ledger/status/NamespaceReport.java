@@ -2,6 +2,7 @@ package io.epochstore.ledger.status;
 
 import static io.epochstore.admin.api.HealthCheck.Severity.WARNING;
 
+import io.epochstore.admin.api.HealthCheck;
 import io.epochstore.admin.api.NamespaceList;
 import io.epochstore.admin.api.NamespaceStatus;
 import io.epochstore.admin.api.OperationStatus;
@@ -33,6 +34,7 @@ public final class NamespaceReport {
     private final NamespaceTable table;
     private final Map<Integer, NodeObservation> observations;
     private @Nullable NamespaceUsage usage;
+    private @Nullable RenewalOutage outage;
 
     public NamespaceReport(LedgerState state, Map<Integer, NodeObservation> observations) {
         this.state = state;
@@ -90,7 +92,7 @@ public final class NamespaceReport {
     OperationStatus describeOperation(Operation operation) {
         RetentionProgress progress =
                 operation.isActive() ? new RetentionProgress(state, observations, operation) : null;
-        List<Blocker> blockers = progress == null ? operation.blockers() : progress.listBlockers();
+        List<Blocker> blockers = progress == null ? operation.blockers() : progress.listBlockers(this::getOutage);
         OperationState shownState =
                 progress != null && !blockers.isEmpty() ? OperationState.BLOCKED : operation.state();
         List<Blocker> shownBlockers = progress != null && blockers.isEmpty() ? progress.listWaits() : blockers;
@@ -112,7 +114,7 @@ public final class NamespaceReport {
                 0,
                 0,
                 0,
-                progress == null ? null : progress.estimateSecondsLeft(),
+                progress == null ? null : progress.estimateSecondsLeft(this::getOutage),
                 describeEffect(operation),
                 null);
     }
@@ -170,6 +172,15 @@ public final class NamespaceReport {
                     "no blob expires, and no sweep or deletion is applied",
                     "After a recovery, first repeat any lost purge, cancellation or longer retention. Then set deletion_paused=0.");
         }
+        if (RetentionTick.hasHoldablePeriods(state) && getOutage().isPresent()) {
+            checks.addCheck(new HealthCheck(
+                    "EXPIRY_HELD",
+                    WARNING,
+                    "no blob expires, and no sweep or shorter retention is applied, since the blobs of %d partitions cannot be renewed"
+                            .formatted(getOutage().listPartitions().size()),
+                    "Start the absent nodes, or declare the loss of those that are gone for good. The held periods then continue.",
+                    getOutage().listAbsentNames()));
+        }
     }
 
     private void checkNamespaces(
@@ -199,5 +210,12 @@ public final class NamespaceReport {
             usage = new NamespaceUsage(state.map(), observations);
         }
         return usage;
+    }
+
+    private RenewalOutage getOutage() {
+        if (outage == null) {
+            outage = new RenewalOutage(state, observations);
+        }
+        return outage;
     }
 }

@@ -14,6 +14,7 @@ import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.MassFailure;
 import io.epochstore.ledger.state.NodeFilter;
 import io.epochstore.ledger.state.Operation;
+import io.epochstore.ledger.state.PartitionRecord;
 import io.epochstore.ledger.state.ReplacementGate;
 import io.epochstore.ledger.state.SafetyCheck;
 import java.util.ArrayList;
@@ -100,6 +101,15 @@ public final class OperationProgress {
         if (blockers.isEmpty() && pendingPartitions.isEmpty() && deficitCount > 0 && !absentIds.isEmpty()) {
             blockers.add(analysis.describeAbsentHomes(absentIds));
         }
+        List<Integer> silentIds = map.nodes().stream()
+                .filter(node ->
+                        node.canJoinSet() && observation.getNode(node.id()).isSilent())
+                .map(NodeInfo::id)
+                .toList();
+        if (blockers.isEmpty() && pendingPartitions.isEmpty() && deficitCount > 0 && !silentIds.isEmpty()) {
+            analysis.checkReceivers(silentIds, /* needsBalancing= */ false);
+            blockers.addAll(analysis.listBlockers());
+        }
         return blockers;
     }
 
@@ -178,10 +188,28 @@ public final class OperationProgress {
         return !MassFailure.isPresent(map)
                 && listAbsentHomes().isEmpty()
                 && state.streamUnsettled().noneMatch(this::canSettle)
+                && state.partitionIndex().streamIrregular().noneMatch(this::awaitsReturn)
                 && !isGateAboutToOpen()
                 && map.nodes().stream()
                         .filter(NodeInfo::canJoinSet)
                         .allMatch(node -> observation.isResponsive(node.id()));
+    }
+
+    /** Whether a home is about to take its slot back. The leader postpones that for a node that has just been silent. */
+    private boolean awaitsReturn(int partition) {
+        ReplicaSet current = map.getAssignment(partition).current();
+        return state.partitionRecords().get(partition).homeIds().stream()
+                        .map(map::getNode)
+                        .anyMatch(home -> !current.contains(home.id()) && home.canJoinSet() && !home.isFull())
+                && !isGateStalled(partition);
+    }
+
+    private boolean isGateStalled(int partition) {
+        PartitionRecord record = state.partitionRecords().get(partition);
+        ReplicaSet gate = record.gate();
+        return gate != null
+                && gate.listNodeIds().stream().noneMatch(observation::isResponsive)
+                && !ReplacementGate.isOpen(map, record, observation.collectAdoptedEpochs());
     }
 
     /** Whether a partition's next move waits only for a heartbeat (P4), as it does after a full member got its substitute. */

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What an active operation on a namespace, or a purge, waits for. */
@@ -29,10 +30,17 @@ public record RetentionProgress(LedgerState state, Map<Integer, NodeObservation>
     }
 
     /** Lists what needs an operator. */
-    List<Blocker> listBlockers() {
+    List<Blocker> listBlockers(Supplier<RenewalOutage> outage) {
         if (operation.getType().hasUndoPeriod() && isPaused()) {
             return createBlockers(
                     Blocker.Code.DELETION_PAUSED, "deletion_paused=1 keeps it from being applied", List.of());
+        }
+        if (isHeld(outage)) {
+            List<Integer> partitions = outage.get().listPartitions();
+            List<String> absentNames = outage.get().listAbsentNames();
+            String message = "it is held, since the blobs of %d partitions cannot be renewed; start %s"
+                    .formatted(partitions.size(), absentNames);
+            return List.of(Blocker.create(Blocker.Code.NODE_UNAVAILABLE, message, absentNames, partitions));
         }
         List<String> names = listAwaitedNames(NodeObservation::isSilent);
         return names.isEmpty()
@@ -68,10 +76,10 @@ public record RetentionProgress(LedgerState state, Map<Integer, NodeObservation>
                         names);
     }
 
-    /** Returns the time of the ticks that the undo period still needs, or null if there is none or deletion is paused. */
+    /** Returns the time of the ticks that the undo period still needs, or null if there is none, or it is paused or held. */
     @Nullable
-    Long estimateSecondsLeft() {
-        if (!operation.getType().hasUndoPeriod() || isPaused()) {
+    Long estimateSecondsLeft(Supplier<RenewalOutage> outage) {
+        if (!operation.getType().hasUndoPeriod() || isPaused() || isHeld(outage)) {
             return null;
         }
         Settings settings = state.map().settings();
@@ -85,6 +93,14 @@ public record RetentionProgress(LedgerState state, Map<Integer, NodeObservation>
 
     private boolean isFenced() {
         return operation.epoch() <= state.retention().fencedEpoch();
+    }
+
+    private boolean isHeld(Supplier<RenewalOutage> outage) {
+        // Below version 5, the leader postpones the whole tick.
+        boolean isHoldable = state.map().hasVersion5Rules()
+                ? RetentionTick.isHoldable(operation)
+                : operation.getType().hasUndoPeriod() && RetentionTick.hasHoldablePeriods(state);
+        return isHoldable && outage.get().isPresent();
     }
 
     private boolean isPaused() {

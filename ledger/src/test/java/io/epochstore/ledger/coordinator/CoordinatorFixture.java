@@ -101,6 +101,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         boolean canRelease = true;
         int maxReleasesPerHeartbeat = Integer.MAX_VALUE;
         int heartbeatCount;
+        Request lastHeartbeat;
         long blobCount;
         long usedBytes = 1;
         long reclaimableBytes;
@@ -334,6 +335,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 hasUsage ? listClaimUsage(node) : List.of(),
                 Math.min(state.getEpoch(), node.maxAppliedEpoch),
                 node.spacelessPartitions);
+        node.lastHeartbeat = heartbeat;
         coordinator.handleRequest(heartbeat, _ -> {});
     }
 

@@ -15,12 +15,12 @@ class HeartbeatTableTest {
         HeartbeatTable table = new HeartbeatTable(new Scheduler(1).createLoop());
         LedgerRequest.Heartbeat heartbeat = fixture.observeCluster().getNode(1).lastHeartbeat();
         table.adoptMap(fixture.getMap());
-        table.recordHeartbeat(heartbeat);
+        table.recordHeartbeat(heartbeat, 0);
         assertThat(table.observeCluster().collectAdoptedEpochs()).containsEntry(1, heartbeat.epoch());
 
         fixture.restartNode("node-1");
         table.adoptMap(fixture.getMap());
-        table.recordHeartbeat(heartbeat);
+        table.recordHeartbeat(heartbeat, 0);
 
         assertThat(table.observeCluster().collectAdoptedEpochs()).isEmpty();
     }
@@ -31,24 +31,26 @@ class HeartbeatTableTest {
         HeartbeatTable table = new HeartbeatTable(new Scheduler(1).createLoop());
         LedgerRequest.Heartbeat valid = fixture.observeCluster().getNode(1).lastHeartbeat();
         table.adoptMap(fixture.getMap());
-        table.recordHeartbeat(new LedgerRequest.Heartbeat(
-                1,
-                valid.incarnation(),
-                1_000_000,
-                true,
-                List.of(),
-                List.of(),
-                valid.statistics(),
-                null,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of()));
+        table.recordHeartbeat(
+                new LedgerRequest.Heartbeat(
+                        1,
+                        valid.incarnation(),
+                        1_000_000,
+                        true,
+                        List.of(),
+                        List.of(),
+                        valid.statistics(),
+                        null,
+                        List.of(),
+                        List.of(),
+                        List.of(),
+                        List.of()),
+                0);
 
         fixture.restartNode("node-1");
         table.adoptMap(fixture.getMap());
 
-        assertThat(table.recordHeartbeat(fixture.observeCluster().getNode(1).lastHeartbeat()))
+        assertThat(table.recordHeartbeat(fixture.observeCluster().getNode(1).lastHeartbeat(), 0))
                 .isTrue();
     }
 }

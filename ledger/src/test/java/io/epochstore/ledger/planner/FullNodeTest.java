@@ -71,6 +71,19 @@ class FullNodeTest {
         assertThat(fixture.copyCount).isBetween(240, 270);
     }
 
+    @Test
+    void nearlyFullNodesLeaveEachPartitionTwoMembersWithAllItsBlobs() {
+        Stream.of(ALL_NAMES).forEach(name -> fixture.freeBytesByName.put(name, LedgerFixture.CAPACITY_BYTES / 50));
+        for (String name : ALL_NAMES) {
+            fixture.fillNodes(name);
+            fixture.runUntilIdle();
+            assertThat(fixture.getMap().assignments())
+                    .allMatch(assignment -> assignment.deferredNodeIds().size() <= 1);
+        }
+        assertThat(fixture.getMap().assignments())
+                .anyMatch(assignment -> assignment.deferredNodeIds().size() == 1);
+    }
+
     private long countPartitions(String name) {
         int nodeId = fixture.getNode(name).id();
         return fixture.getMap().assignments().stream()

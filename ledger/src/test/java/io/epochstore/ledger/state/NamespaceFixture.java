@@ -97,7 +97,7 @@ public final class NamespaceFixture {
 
     public Command.Tick createNextTick() {
         return new Command.Tick(
-                0, state.retention().tickNumber() + 1, state.map().settings().getValue(Setting.RETENTION_TICK));
+                0, state.retention().tickNumber() + 1, state.map().settings().getValue(Setting.RETENTION_TICK), 0);
     }
 
     /** Confirms the fence before each tick. */

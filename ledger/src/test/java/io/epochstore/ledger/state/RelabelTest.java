@@ -56,6 +56,19 @@ class RelabelTest {
     }
 
     @Test
+    void relabelNamesTheSilentNodesThatItWaitsFor() {
+        fixture.restartWithLabels("node-1", "rack-1", "host-0");
+        fixture.runUntilIdle();
+        fixture.getMap().nodes().forEach(node -> fixture.deadNames.add(node.name()));
+        Operation relabel = fixture.submitOperation(RELABEL, "node-1");
+        fixture.runUntilIdle();
+
+        assertThat(fixture.describeOperation(relabel).blockers())
+                .singleElement()
+                .satisfies(blocker -> assertThat(blocker.nodes()).hasSize(12));
+    }
+
+    @Test
     void pendingNodeNeedsNoApproval() {
         String name = fixture.registerNodes(1, 4).getFirst();
 

@@ -95,7 +95,7 @@ public final class ExistenceHandler {
                 continue;
             }
             claimedDigests.add(digest);
-            if (!claim.covers(openClaim) && mayRenew && WriteHandler.isWritableReplica(context.view(), digest)) {
+            if (!claim.covers(openClaim) && mayRenew && isLiveAssignedNode(digest)) {
                 hasRenewal = true;
                 context.store().appendClaim(digest, openClaim, _ -> {});
             }
@@ -106,6 +106,19 @@ public final class ExistenceHandler {
         } else {
             collectEvidence.run();
         }
+    }
+
+    /**
+     * A member of a previous set renews too, although it acknowledges nothing. The current members may lack both the blob and the space
+     * for it, and the blob must not expire meanwhile.
+     */
+    private boolean isLiveAssignedNode(Digest digest) {
+        LocalView view = context.view();
+        ClusterMap map = view.getMap();
+        return map.hasPlacement()
+                && view.getSelf().isLive()
+                && map.getAssignment(map.getPartition(digest))
+                        .isAssignedTo(view.getSelf().id());
     }
 
     private void verifyCopies(

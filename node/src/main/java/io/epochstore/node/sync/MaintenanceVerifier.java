@@ -2,6 +2,7 @@ package io.epochstore.node.sync;
 
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.LogPage;
 import io.epochstore.core.settings.Unit;
 import io.epochstore.node.membership.NodeContext;
@@ -128,9 +129,13 @@ final class MaintenanceVerifier {
                         Math.min(node.stopRequestEpoch(), map.epoch()), map.getVerificationMaxAgeNanos(node)))
                 .collect(Collectors.toCollection(ArrayList::new));
         if (map.isVerifiedForFormerHolder(assignment)) {
-            // A pass that began after the last settle also follows the drain.
-            demands.add(
-                    new Freshness(Math.min(assignment.settledEpoch(), map.epoch()), map.getVerificationMaxAgeNanos()));
+            // A pass must follow the requests, and the last settle, which may have added blobs.
+            long minEpoch = assignment.formerHolderIds().stream()
+                    .map(map::getNode)
+                    .filter(map::needsIntactCopies)
+                    .mapToLong(NodeInfo::stopRequestEpoch)
+                    .reduce(assignment.settledEpoch(), Math::max);
+            demands.add(new Freshness(Math.min(minEpoch, map.epoch()), map.getVerificationMaxAgeNanos()));
         }
         List<Freshness> proven = evidence.getOrDefault(partition, List.of());
         demands.removeIf(demand -> proven.stream().anyMatch(freshness -> freshness.implies(demand)));

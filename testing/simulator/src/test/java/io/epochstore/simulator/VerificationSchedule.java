@@ -25,6 +25,8 @@ final class VerificationSchedule {
 
     static final Map<String, Consumer<VerificationSchedule>> SCHEDULES = new TreeMap<>(Map.of(
             "a maintenance follows old damage", VerificationSchedule::stopAfterOldDamage,
+            "a retire follows damage of copies that were verified for the drain",
+                    VerificationSchedule::retireAfterDamage,
             "a release follows old damage", VerificationSchedule::releaseAfterOldDamage,
             "an existence check follows old damage", VerificationSchedule::checkAfterOldDamage,
             "a check that replaces an upload follows new damage", VerificationSchedule::checkAfterNewDamage,
@@ -84,6 +86,22 @@ final class VerificationSchedule {
         simulation.operator.submitOperation(
                 cluster.log.findLeader(), OperationType.RETIRE, List.of(memberA.getName()), _ -> {});
         simulation.waitUntil("A is retired", TIMEOUT, () -> cluster.isRetired(memberA));
+    }
+
+    /** Without C, A is safe to stop once B and the new member have verified their copies. */
+    private void retireAfterDamage() {
+        simulation.operator.submitOperation(
+                cluster.log.findLeader(), OperationType.DRAIN, List.of(memberA.getName()), _ -> {});
+        environment.scheduler.runFor(BEYOND_MAX_AGE);
+        List.of(memberA, memberC).forEach(member -> member.stop(StorageMachine.StopKind.KILL));
+        environment.scheduler.runFor(Duration.ofSeconds(30));
+        checkDamageWasFound();
+        memberB.getDirectory().corruptCopy(digest);
+        environment.scheduler.runFor(BEYOND_MAX_AGE);
+        simulation.operator.submitOperation(
+                cluster.log.findLeader(), OperationType.RETIRE, List.of(memberA.getName()), _ -> {});
+        simulation.waitUntil("A is retired", TIMEOUT, () -> cluster.isRetired(memberA));
+        checkDamageWasFound();
     }
 
     private void checkAfterOldDamage() {

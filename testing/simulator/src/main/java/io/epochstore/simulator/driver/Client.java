@@ -134,6 +134,11 @@ public final class Client {
     }
 
     public void findMissing(String namespaceName, List<Digest> digests, Evidence evidence) {
+        findMissing(namespaceName, digests, evidence, _ -> {});
+    }
+
+    public void findMissing(
+            String namespaceName, List<Digest> digests, Evidence evidence, Consumer<ExistenceResult> callback) {
         long startNanos = environment.readNanos();
         long startEpoch = Math.max(1, client.getEpoch());
         long ledgerEpoch = cluster.getMap().epoch();
@@ -142,6 +147,7 @@ public final class Client {
             List<SavedBlob> savedAtStart = listKnown(namespaceName);
             client.withNamespace(namespaceName).findMissing(digests, evidence, result -> {
                 finishOperation("check", subject, result);
+                callback.accept(result);
                 checkRefusal(
                         result,
                         ErrorCode.UNKNOWN_NAMESPACE,
