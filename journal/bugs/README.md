@@ -144,6 +144,16 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Ledger members, elections and history
 
+- [founder-without-entries-cannot-vote](founder-without-entries-cannot-vote.md)
+- [member-change-stalls-on-idle-ledger](member-change-stalls-on-idle-ledger.md)
+- [outgoing-leader-blocks-election](outgoing-leader-blocks-election.md)
+- [removed-member-exits-before-commit](removed-member-exits-before-commit.md)
+- [repeated-leader-removal-reports-superseded](repeated-leader-removal-reports-superseded.md)
+- [snapshot-stores-uncommitted-voters](snapshot-stores-uncommitted-voters.md)
+- [stalled-member-counts-in-removal](stalled-member-counts-in-removal.md)
+- [truncation-forks-history](truncation-forks-history.md)
+- [unrelated-change-drops-same-named-voter](unrelated-change-drops-same-named-voter.md)
+- [vote-during-append-loses-commit](vote-during-append-loses-commit.md)
 - [crash-during-snapshot-install](crash-during-snapshot-install.md)
 - [cut-off-ledger-answers-reads-as-fresh](cut-off-ledger-answers-reads-as-fresh.md)
 - [damaged-history-file-is-never-repaired](damaged-history-file-is-never-repaired.md)

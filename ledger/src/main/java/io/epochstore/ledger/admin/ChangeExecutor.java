@@ -24,6 +24,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -39,6 +40,7 @@ final class ChangeExecutor {
     /** Covers an election. */
     private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(3);
 
+    private static final Duration NEXT_LEADER_TIMEOUT = Duration.ofSeconds(8);
     private static final Duration APPLY_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
 
@@ -129,11 +131,29 @@ final class ChangeExecutor {
             }
             case Change.CommitVersion commit ->
                 createReply(HttpResponseStatus.OK, VersionChange.commitVersion(context, commit));
-            case Change.ChangeMembers members -> {
-                memberChange.changeMembers(members);
-                yield createReply(HttpResponseStatus.OK, LedgerReport.collectStatus(context));
-            }
+            case Change.ChangeMembers members ->
+                memberChange.changeMembers(members) || members.idempotencyKey() == null
+                        ? createReply(HttpResponseStatus.OK, LedgerReport.collectStatus(context))
+                        : repeatAtNextLeader(members);
         };
+    }
+
+    /** A result is final only once it is stored. The next leader finds no step left of {@code change}, and stores it. */
+    private Change.Reply repeatAtNextLeader(Change.ChangeMembers change) throws IOException {
+        byte[] request = Change.CODEC.encode(change, context.readState().map().clusterVersion());
+        long deadlineNanos = System.nanoTime() + NEXT_LEADER_TIMEOUT.toNanos();
+        while (System.nanoTime() - deadlineNanos < 0) {
+            byte[] encodedReply = context.member().forwardToReportedLeader(request);
+            Change.Reply reply = encodedReply == null ? null : Change.Reply.CODEC.decode(encodedReply);
+            // This attempt has had its effect, so no reply that denies one may be passed on.
+            if (reply != null
+                    && reply.statusCode() != HttpResponseStatus.MISDIRECTED_REQUEST.code()
+                    && reply.statusCode() != HttpResponseStatus.SERVICE_UNAVAILABLE.code()) {
+                return reply;
+            }
+            LockSupport.parkNanos(RETRY_INTERVAL.toNanos());
+        }
+        throw new IOException("the members have changed, but no leader has stored the result");
     }
 
     /** Reads the storage nodes' marks before {@code change}, and raises them before its result is known to the caller. */

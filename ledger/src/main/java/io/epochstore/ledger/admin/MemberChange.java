@@ -1,6 +1,7 @@
 package io.epochstore.ledger.admin;
 
 import io.epochstore.http.HttpException;
+import io.epochstore.ledger.coordinator.AdminResult;
 import io.epochstore.ledger.raft.rpc.MemberAddress;
 import io.epochstore.ledger.raft.rpc.MemberStatus;
 import io.epochstore.ledger.raft.rpc.MembershipException;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -32,6 +34,9 @@ final class MemberChange {
         }
     }
 
+    private static final Set<RejectionCode> UNDECIDED_CODES =
+            Set.of(RejectionCode.NOT_LEADER, RejectionCode.NO_QUORUM, RejectionCode.OUTCOME_UNKNOWN);
+
     private final AdminContext context;
     private final Map<ChangeKey, String> progressByRunningKey = new ConcurrentHashMap<>();
 
@@ -39,7 +44,8 @@ final class MemberChange {
         this.context = context;
     }
 
-    void changeMembers(Change.ChangeMembers change) throws IOException {
+    /** Returns false if the change is complete, but this member no longer leads, and may not have stored that result. */
+    boolean changeMembers(Change.ChangeMembers change) throws IOException {
         // A change without a key is stored too, since it ends any interrupted one.
         String idempotencyKey = Objects.requireNonNullElseGet(
                 change.idempotencyKey(), () -> UUID.randomUUID().toString());
@@ -50,29 +56,35 @@ final class MemberChange {
             throw new InProgressException(progress);
         }
         try {
-            executeOnce(change, key);
+            return executeOnce(change, key);
         } finally {
             progressByRunningKey.remove(key);
         }
     }
 
-    private void executeOnce(Change.ChangeMembers change, ChangeKey key) throws IOException {
+    private boolean executeOnce(Change.ChangeMembers change, ChangeKey key) throws IOException {
         boolean isRepeat = context.readState().findChangeResult(key) != null;
         MemberStatus status = context.member().getStatus();
         ChangeResult start = new ChangeResult.Started(status.voterSet().computeFingerprint());
         ChangeResult stored = AdminErrors.unwrapResult(context.recordResult(key, start));
         if (stored instanceof ChangeResult.MembersChanged) {
-            return;
+            return true;
         }
         // A later change may have restored the voters that the first attempt found.
         if (!stored.equals(start) || (isRepeat && hasLaterChange(key))) {
             continueChange(change, key, status);
         } else if (executeChange(change, key, status) instanceof ChangeResult.Rejected rejected) {
             recordRejection(key, rejected, isRepeat);
-            return;
+            return true;
         }
         // This fails on a leader that has removed itself. A repeat then finds no step left.
-        context.recordResult(key, new ChangeResult.MembersChanged());
+        AdminResult<ChangeResult> result = context.recordResult(key, new ChangeResult.MembersChanged());
+        if (result instanceof AdminResult.Failure<ChangeResult>(RejectionCode code, String _)
+                && UNDECIDED_CODES.contains(code)) {
+            return false;
+        }
+        AdminErrors.unwrapResult(result);
+        return true;
     }
 
     /** Takes the remaining steps. The voters may have changed since the first attempt, so no failure may deny an effect. */

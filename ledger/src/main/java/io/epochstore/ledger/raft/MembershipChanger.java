@@ -17,8 +17,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,6 +40,11 @@ final class MembershipChanger {
 
     private static final Duration ADMISSION_TIMEOUT = Duration.ofSeconds(20);
 
+    /** Below the timeout of a forwarded request, so that a refusal reaches its caller. */
+    private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(8);
+
+    private static final Duration PROGRESS_POLL_INTERVAL = Duration.ofMillis(20);
+
     private final RatisReplica replica;
     private final MemberClient client;
 
@@ -55,24 +61,28 @@ final class MembershipChanger {
             Consumer<String> progressListener)
             throws MembershipException {
         List<Voter> current = getStableVoters();
-        Map<String, Voter> nextByName = new TreeMap<>();
-        current.forEach(voter -> nextByName.put(voter.name(), voter));
+        // An interrupted replacement leaves two voters with one name. Both stay unless the request has that name.
+        List<Voter> next = new ArrayList<>(current);
         for (String name : removedNames) {
-            if (nextByName.remove(name) == null) {
+            if (!next.removeIf(voter -> voter.name().equals(name))) {
                 throw new MembershipException(
                         Kind.INVALID_REQUEST,
-                        "unknown member '%s', expected one of %s".formatted(name, nextByName.keySet()));
+                        "unknown member '%s', expected one of %s"
+                                .formatted(
+                                        name,
+                                        next.stream().map(Voter::name).sorted().toList()));
             }
         }
-        List<Voter> responders =
-                collectResponders(Stream.concat(nextByName.values().stream().map(Voter::address), additions.stream())
-                        .distinct()
-                        .toList());
+        List<Voter> responders = collectResponders(Stream.concat(next.stream().map(Voter::address), additions.stream())
+                .distinct()
+                .toList());
         for (MemberAddress address : additions) {
-            nextByName.put(address.name(), getResponder(responders, address));
+            next.removeIf(voter -> voter.name().equals(address.name()));
+            next.add(getResponder(responders, address));
         }
-        List<Voter> next = List.copyOf(nextByName.values());
+        next.sort(Comparator.comparing(Voter::name));
         checkVoters(current, next, responders);
+        awaitProgress(current, next, responders);
         if (replica.getTerm() != expectedStatus.term()) {
             throw new MembershipException(Kind.NOT_LEADER, "term=%d has ended".formatted(expectedStatus.term()));
         }
@@ -153,6 +163,33 @@ final class MembershipChanger {
         }
     }
 
+    /**
+     * A voter whose disk has stalled still answers. So it counts only once it has applied the leader's last applied entry, which is at
+     * least the one that started this change. Ratis awaits the progress of a new voter itself.
+     */
+    private void awaitProgress(List<Voter> current, List<Voter> next, List<Voter> responders)
+            throws MembershipException {
+        long appliedIndex = replica.getApplied().entry().index();
+        long deadlineNanos = System.nanoTime() + PROGRESS_TIMEOUT.toNanos();
+        List<Voter> laggingVoters = new ArrayList<>(next.stream()
+                .filter(current::contains)
+                .filter(responders::contains)
+                .toList());
+        while (!Majority.isMajority(next, voter -> responders.contains(voter) && !laggingVoters.contains(voter))) {
+            if (System.nanoTime() - deadlineNanos >= 0) {
+                throw new MembershipException(
+                        Kind.UNSAFE,
+                        "the new members would have no majority: %s answer, but have not applied log index=%d"
+                                .formatted(
+                                        laggingVoters.stream().map(Voter::name).toList(), appliedIndex));
+            }
+            LockSupport.parkNanos(PROGRESS_POLL_INTERVAL.toNanos());
+            client.collectStatuses(laggingVoters.stream().map(Voter::address).toList()).stream()
+                    .filter(status -> status.appliedIndex() >= appliedIndex)
+                    .forEach(status -> laggingVoters.remove(status.voter()));
+        }
+    }
+
     private void commitVoters(List<Voter> initial, List<Voter> next, Consumer<String> progressListener)
             throws MembershipException {
         List<Voter> current = initial;
@@ -201,7 +238,7 @@ final class MembershipChanger {
     }
 
     /**
-     * Returns {@code current} with one address changed: additions first, then the removal of silent members, and the leader's
+     * Returns {@code current} with one address changed: additions first, then the removal of silent and lagging members, and the leader's
      * last. A new Ratis leader leaves a joint configuration before that is committed, which is safe only if every old majority
      * overlaps every new one.
      */
@@ -217,15 +254,13 @@ final class MembershipChanger {
             step.removeIf(voter -> voter.address().equals(added.address()));
             step.add(added);
         } else if (!outgoing.isEmpty()) {
-            List<Voter> responders = client
-                    .collectStatuses(outgoing.stream().map(Voter::address).toList())
-                    .stream()
-                    .map(MemberStatus::voter)
-                    .toList();
+            Map<Voter, Long> appliedIndexes =
+                    client.collectStatuses(outgoing.stream().map(Voter::address).toList()).stream()
+                            .collect(Collectors.toMap(MemberStatus::voter, MemberStatus::appliedIndex, Math::max));
             step.remove(Collections.min(
                     outgoing,
                     Comparator.<Voter, Boolean>comparing(replica.getSelf()::equals)
-                            .thenComparing(responders::contains)));
+                            .thenComparingLong(voter -> appliedIndexes.getOrDefault(voter, Long.MIN_VALUE))));
         }
         return step;
     }

@@ -35,11 +35,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -71,6 +73,11 @@ public final class RaftMember implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(RaftMember.class);
     private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(12);
 
+    /** Covers the way of a forwarded request's reply to a client of this member, including a wait of 1 s for fresh state. */
+    private static final Duration REPLY_DELAY = Duration.ofSeconds(2);
+
+    private static final Duration REQUEST_POLL_INTERVAL = Duration.ofMillis(50);
+
     private final Host host;
     private final MemberClient client;
     private final HistoryArchive archive;
@@ -94,6 +101,7 @@ public final class RaftMember implements Closeable {
     private final RatisSupervisor supervisor;
     private final ExecutorService threads = Executors.newCachedThreadPool(
             Thread.ofPlatform().name("raft-member-", 1).daemon().factory());
+    private final AtomicInteger forwardedRequestCount = new AtomicInteger();
     private volatile @Nullable List<Endpoint> loggedStorageNodes;
 
     /**
@@ -273,7 +281,20 @@ public final class RaftMember implements Closeable {
      * @throws IOException if the leader may have received the request
      */
     public byte @Nullable [] forwardRequest(byte[] request) throws IOException {
-        Voter leader = replica.findLeader();
+        return forwardTo(replica.findLeader(), request);
+    }
+
+    /** As {@link #forwardRequest}, but asks the voters for the leader, since a removed member gets no heartbeats. */
+    public byte @Nullable [] forwardToReportedLeader(byte[] request) throws IOException {
+        Voter leader = collectStatuses().stream()
+                .filter(MemberStatus::isLeader)
+                .max(Comparator.comparingLong(MemberStatus::term))
+                .map(MemberStatus::voter)
+                .orElse(null);
+        return forwardTo(leader, request);
+    }
+
+    private byte @Nullable [] forwardTo(@Nullable Voter leader, byte[] request) throws IOException {
         if (leader == null) {
             return null;
         }
@@ -353,7 +374,7 @@ public final class RaftMember implements Closeable {
                 changer.replaceDisk(voter);
                 yield new MemberReply.Payload(new byte[0]);
             }
-            case MemberRequest.Forward(byte[] payload) -> new MemberReply.Payload(host.handleForwardedRequest(payload));
+            case MemberRequest.Forward(byte[] payload) -> serveForwardedRequest(payload);
             case MemberRequest.DescribeCluster _ -> new MemberReply.Payload(host.describeCluster());
             case MemberRequest.ListHistoryChunks _ -> new MemberReply.ChunkNumbers(archive.listChunkNumbers());
             case MemberRequest.ReadHistoryChunk(long number) -> archive.readChunk(number);
@@ -374,8 +395,29 @@ public final class RaftMember implements Closeable {
         };
     }
 
+    private MemberReply serveForwardedRequest(byte[] request) {
+        forwardedRequestCount.incrementAndGet();
+        try {
+            return new MemberReply.Payload(host.handleForwardedRequest(request));
+        } finally {
+            forwardedRequestCount.decrementAndGet();
+        }
+    }
+
+    /** A leader that has removed itself answers that request only once the next leader has stored the result. */
+    private void awaitForwardedRequests() throws InterruptedException {
+        long deadlineNanos = System.nanoTime() + FORWARD_TIMEOUT.toNanos();
+        while (forwardedRequestCount.get() > 0 && System.nanoTime() - deadlineNanos < 0) {
+            Thread.sleep(REQUEST_POLL_INTERVAL);
+        }
+        Thread.sleep(REPLY_DELAY);
+    }
+
     private void superviseRatis() throws InterruptedException {
         supervisor.superviseUntilClosed();
+        if (supervisor.wasRemoved() && forwardedRequestCount.get() > 0) {
+            awaitForwardedRequests();
+        }
         if (!threads.isShutdown()) {
             host.terminate(
                     supervisor.wasRemoved() ? null : "the Raft server has closed itself; its log names the cause");

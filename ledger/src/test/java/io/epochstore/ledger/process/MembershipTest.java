@@ -2,10 +2,13 @@ package io.epochstore.ledger.process;
 
 import static io.epochstore.ledger.process.TestLedger.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
+import io.epochstore.ledger.raft.RaftMember;
+import io.epochstore.ledger.raft.ratis.RatisTypes;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
@@ -13,6 +16,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
@@ -117,6 +121,50 @@ class MembershipTest {
             ledger.setScrubRate(4, 1);
             assertThat(ledger.awaitFresh(4, "/v1/ledger/members").findValuesAsString("name"))
                     .containsExactly("ledger-1", "ledger-2", "ledger-4");
+        }
+    }
+
+    @Test
+    void refusesARemovalThatNeedsAMemberWithAStalledLog() throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startMembers(4, 5);
+            String additions = "{'add': ['%s', '%s']}".formatted(ledger.getAddress(4), ledger.getAddress(5));
+            ledger.sendChange(1, "POST", "/v1/ledger/members", additions).requireStatus(200);
+            ledger.waitUntilReady(4, 5);
+            ledger.stopMembers(5);
+            int stalledMember = ledger.findLeader(1) == 4 ? 3 : 4;
+            Object rpc = RatisTypes.readField(MemberDivergenceTest.getMember(ledger, stalledMember), "rpc");
+
+            synchronized (RatisTypes.readField(rpc, "logWriteLock")) {
+                ledger.setScrubRate(1, 1);
+                JsonNode refusal = ledger.sendChange(1, "DELETE", "/v1/ledger/members/ledger-2", "")
+                        .requireStatus(409);
+
+                assertThat(refusal.get("message").asString()).contains("would have no majority");
+            }
+        }
+    }
+
+    @Test
+    void keepsBothVotersOfAnInterruptedReplacementInAnotherChange() throws Exception {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.renameMember(4, "ledger-3");
+            ledger.startMembers(4, 5);
+            waitUntil(() -> assertThatThrownBy(() -> {
+                        RaftMember leader = MemberDivergenceTest.getMember(ledger, ledger.findLeader(1));
+                        leader.changeMembers(List.of(ledger.getAddress(4)), List.of(), leader.getStatus(), step -> {
+                            if (leader.getStatus().voterSet().voters().size() == 4) {
+                                throw new CancellationException(step);
+                            }
+                        });
+                    })
+                    .isInstanceOf(CancellationException.class));
+
+            ledger.sendChange(1, "POST", "/v1/ledger/members", "{'add': ['%s']}".formatted(ledger.getAddress(5)))
+                    .requireStatus(200);
+
+            assertThat(ledger.awaitFresh(1, "/v1/ledger/members").findValuesAsString("name"))
+                    .containsExactly("ledger-1", "ledger-2", "ledger-3", "ledger-3", "ledger-5");
         }
     }
 

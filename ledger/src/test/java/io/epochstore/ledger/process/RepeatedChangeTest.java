@@ -104,6 +104,23 @@ class RepeatedChangeTest {
         }
     }
 
+    @Test
+    void keepsTheResultOfALeadersRemovalAfterALaterChangeHasUndoneIt() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            ledger.startMembers(4, 5);
+            int leader = ledger.findLeader(1);
+            int follower = leader % 3 + 1;
+            String template = "{'add': ['%s'], 'remove': ['ledger-%d']}";
+            var replacement = new Attempt(
+                    "first", "POST", "/v1/ledger/members", template.formatted(ledger.getAddress(4), leader), 200);
+            replacement.sendTo(ledger, follower);
+            new Attempt("second", "POST", "/v1/ledger/members", template.formatted(ledger.getAddress(5), 4), 200)
+                    .sendTo(ledger, follower);
+
+            replacement.sendTo(ledger, follower);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void continuesAnInterruptedChangeOfMembersUnlessAnotherHasFollowed(boolean isSuperseded) throws Exception {

@@ -135,6 +135,13 @@ final class TestLedger implements AutoCloseable {
                         "ledger-" + number, "127.0.0.1", allocatePort(), allocatePort(), allocatePort()));
     }
 
+    /** Called before {@code member} starts. */
+    void renameMember(int member, String name) {
+        String address = getAddress(member).toString();
+        addresses.put(
+                member, MemberAddress.parse(address.replace(getAddress(member).name(), name)));
+    }
+
     Path getDirectory(int member) {
         return directory.resolve("ledger-" + member);
     }

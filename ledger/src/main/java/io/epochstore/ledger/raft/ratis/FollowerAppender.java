@@ -44,8 +44,8 @@ import org.slf4j.LoggerFactory;
  * <ul>
  *   <li>Heartbeats continue while the follower waits for its fsync, so a slow disk does not depose the leader.
  *   <li>It resumes wherever the follower's log ends, even below the match index, as after a restart with an old disk.
- *   <li>It reads its own batches, and retries after an unreadable snapshot. Either failure ends the default appender,
- *       which Ratis does not restart for a joining member.
+ *   <li>It reads its own batches, and retries after any failure. Ratis does not restart the appender of a joining member,
+ *       and ignores the match index of a voter's restarted appender until the next configuration.
  *   <li>It announces a new commit index at once.
  *   <li>It delays the {@link Promotion} of a new member.
  *   <li>It reports match indexes through the {@link CommitGate}.
@@ -63,6 +63,9 @@ final class FollowerAppender extends LogAppenderBase {
     private boolean isFollowerResponding = true;
     private boolean isEntryWithheld;
     private @Nullable UUID followerStartId;
+
+    /** The highest index that the process {@link #followerStartId} has acknowledged, before {@link Promotion} limits it. */
+    private long acknowledgedIndex = RaftLog.INVALID_LOG_INDEX;
 
     FollowerAppender(
             RaftServer.Division division,
@@ -144,10 +147,11 @@ final class FollowerAppender extends LogAppenderBase {
             }
             Thread.sleep(RETRY_DELAY);
         } catch (RuntimeException e) {
-            if (!isRunning() || getServer().getRaftConf().getPeer(getFollowerId()) != null) {
+            if (!isRunning()) {
                 throw e;
             }
-            LOG.warn("the replication to the joining member={} failed, and is retried", getFollowerId(), e);
+            commitGate.recordFailure(this);
+            LOG.warn("the replication to follower={} failed, and is retried", getFollowerId(), e);
             Thread.sleep(RETRY_DELAY);
         }
     }
@@ -204,8 +208,8 @@ final class FollowerAppender extends LogAppenderBase {
     }
 
     /**
-     * An outgoing member gets its removal, and later entries, only after another follower. Ratis lets it be no candidate, so
-     * with the longest log it could vote for none after the leader's crash.
+     * An outgoing member gets its removal, and later entries, only after another follower. In release 0.4.0 it is no
+     * candidate, so with the longest log it could vote for none after the leader's crash.
      */
     private boolean mustWithholdEntry(LogEntryProto entry) {
         // The log has a configuration just before the server reports it.
@@ -248,9 +252,11 @@ final class FollowerAppender extends LogAppenderBase {
         if (followerStartId != null && !followerStartId.equals(result.startId())) {
             // The new process must acknowledge the uncommitted entries itself, and no further entry may follow them.
             follower.setNextIndex(Math.min(follower.getNextIndex(), getRaftLog().getLastCommittedIndex() + 1));
+            acknowledgedIndex = RaftLog.INVALID_LOG_INDEX;
         }
+        acknowledgedIndex = Math.max(acknowledgedIndex, matchIndex);
         followerStartId = result.startId();
-        commitGate.recordSuccess(this, result.startId(), Promotion.limitMatchIndex(request, reply, matchIndex));
+        commitGate.recordSuccess(this, result.startId(), Promotion.limitMatchIndex(request, reply, acknowledgedIndex));
         getLeaderState().onFollowerCommitIndex(follower, reply.getFollowerCommit());
         getLeaderState().onAppendEntriesReply(this, reply);
     }
@@ -267,7 +273,8 @@ final class FollowerAppender extends LogAppenderBase {
                         UUID.randomUUID().toString(), SnapshotTransfer.verifySnapshot(getServer(), snapshot))
                 .iterator();
         while (chunks.hasNext()) {
-            InstallSnapshotReplyProto reply = rpc.installSnapshot(readNextChunk(chunks));
+            InstallSnapshotReplyProto reply = rpc.installSnapshot(
+                    SnapshotTransfer.attachAppliedConfiguration(getServer(), readNextChunk(chunks)));
             if (reply.getResult() == InstallSnapshotResult.NOT_LEADER) {
                 throw reportHigherTerm(reply.getTerm());
             }

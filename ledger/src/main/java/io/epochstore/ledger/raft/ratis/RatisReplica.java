@@ -49,6 +49,7 @@ import org.apache.ratis.server.impl.ElectionAdapter;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.AtomicRaftStorage;
 import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.server.storage.RaftStorageImpl;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +66,7 @@ public final class RatisReplica implements Closeable {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(15);
 
     private final Voter self;
+    private final boolean isFounder;
     private final RaftGroupId groupId;
     private final Path storageDirectory;
     private final RatisRpc rpc;
@@ -87,6 +89,7 @@ public final class RatisReplica implements Closeable {
     public RatisReplica(MemberIdentity identity, Path storageDirectory, RatisRpc rpc, RatisStateMachine stateMachine)
             throws IOException {
         this.self = identity.voter();
+        this.isFounder = identity.founders().contains(self);
         this.groupId = RaftGroupId.valueOf(identity.clusterId());
         this.storageDirectory = storageDirectory;
         this.rpc = rpc;
@@ -114,6 +117,7 @@ public final class RatisReplica implements Closeable {
         try {
             TornLogTail.truncateOpenSegments(storageDirectory);
             server.start();
+            ConfigurationTracker.reloadConfigurations(division);
         } catch (IOException | RuntimeException e) {
             Throwable cause = e;
             while (cause.getCause() != null) {
@@ -158,9 +162,20 @@ public final class RatisReplica implements Closeable {
         return division.getInfo().isLeader();
     }
 
-    /** False for a member that has started outside its configuration, until a leader or candidate counts it as a voter. */
+    /** False for a member that has started outside its configuration, until its election timer starts. */
     boolean isRunning() {
         return division.getInfo().getLifeCycleState() == LifeCycle.State.RUNNING;
+    }
+
+    /** See {@link ElectionAdapter#startElectionTimer}. */
+    void startElectionTimer() {
+        ElectionAdapter.startElectionTimer(division);
+    }
+
+    /** Whether the last applied configuration names this member, or it is a founder that has applied none. */
+    boolean isCommittedVoter() throws IOException {
+        RaftConfiguration configuration = ((RaftStorageImpl) division.getRaftStorage()).readRaftConfiguration();
+        return configuration == null ? isFounder : configuration.getPeer(server.getId()) != null;
     }
 
     @Nullable

@@ -68,6 +68,9 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
     /**
      * Held until a leader's entries are durable. Given an append with the first index of one in progress, as a retry or a
      * new leader sends it, Ratis acknowledges all of the second append and stores none of it.
+     *
+     * <p>Every call that may raise the term holds it too. Ratis appends after it has checked the term and released the server's
+     * lock, so a vote or a later leader's heartbeat would otherwise be compared with a log that is about to change.
      */
     private final Object logWriteLock = new Object();
 
@@ -96,8 +99,7 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
             case REQUEST_VOTE -> {
                 RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(call.message());
                 checkCandidate(request);
-                RequestVoteReplyProto vote = ElectionAdapter.requestVote(
-                        RatisTypes.getDivision(server, request.getServerRequest()), request);
+                RequestVoteReplyProto vote = decideVote(server, request);
                 if (vote.getServerReply().getSuccess()) {
                     candidacyDelay.recordVote(vote.getTerm());
                 }
@@ -129,14 +131,25 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
         gate.checkCandidate(request.getCandidateTerm(), lastEntry, request.getPreVote());
     }
 
+    private RequestVoteReplyProto decideVote(RaftServer server, RequestVoteRequestProto request) throws IOException {
+        RaftServer.Division division = RatisTypes.getDivision(server, request.getServerRequest());
+        if (request.getPreVote()) {
+            return ElectionAdapter.requestVote(division, request);
+        }
+        synchronized (logWriteLock) {
+            return ElectionAdapter.requestVote(division, request);
+        }
+    }
+
     private AppendEntriesReplyProto appendToLog(RaftServer server, AppendEntriesRequestProto request)
             throws IOException {
-        if (request.getEntriesCount() == 0) {
+        RaftServer.Division division = RatisTypes.getDivision(server, request.getServerRequest());
+        boolean isHeartbeat = request.getEntriesCount() == 0;
+        if (isHeartbeat && request.getLeaderTerm() <= division.getInfo().getCurrentTerm()) {
             return server.appendEntries(request);
         }
         synchronized (logWriteLock) {
-            return ConfigurationTracker.appendEntries(
-                    RatisTypes.getDivision(server, request.getServerRequest()), request);
+            return isHeartbeat ? server.appendEntries(request) : ConfigurationTracker.appendEntries(division, request);
         }
     }
 
@@ -175,8 +188,16 @@ public final class RatisRpc implements RaftServerRpc, ServerFactory {
                 MemberClient.awaitResult(startAppend(request)).message());
     }
 
+    /**
+     * Omits the voter's last entry. Ratis takes an empty log for a wiped disk and ignores that vote, also if a founder has merely
+     * received no entry yet. The {@link VotingGate} covers an empty disk as it does an old one.
+     */
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+        return collectVote(request).toBuilder().clearLastEntry().build();
+    }
+
+    private RequestVoteReplyProto collectVote(RequestVoteRequestProto request) throws IOException {
         RaftRpcRequestProto header = request.getServerRequest();
         long admittedTerm = gate.getBound().term();
         if (request.getCandidateTerm() < admittedTerm) {

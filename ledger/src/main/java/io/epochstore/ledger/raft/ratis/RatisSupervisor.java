@@ -54,8 +54,10 @@ public final class RatisSupervisor {
             } else if (hasBeenVoter && isExcludedByLeader()) {
                 isExcluded = true;
                 return;
+            } else if (!replica.isRunning()) {
+                replica.startElectionTimer();
             }
-            hasBeenVoter |= replica.isRunning() && replica.getVoterSet().isEstablishedVoter(replica.getSelf());
+            hasBeenVoter = hasBeenVoter || isCommittedVoter();
             checkProgress();
             sampleAppliedIndex();
             Thread.sleep(POLL_INTERVAL);
@@ -82,12 +84,23 @@ public final class RatisSupervisor {
     /** Called after {@link #superviseUntilClosed}. A leader that removes itself has that configuration in its own log. */
     public boolean wasRemoved() {
         return isExcluded
-                || (hasBeenVoter && !replica.getVoterSet().listAllVoters().contains(replica.getSelf()));
+                || ((hasBeenVoter || replica.isElected())
+                        && !replica.getVoterSet().listAllVoters().contains(replica.getSelf()));
+    }
+
+    /** An uncommitted addition may be overwritten, after which the member waits to be added again. */
+    private boolean isCommittedVoter() {
+        try {
+            return replica.isRunning() && replica.isCommittedVoter();
+        } catch (IOException e) {
+            LOG.warn("cannot read the applied configuration: {}", e.getMessage());
+            return false;
+        }
     }
 
     /**
-     * A removed follower may or may not have received the configuration without it. Only a leader's is final, and one that has this member's
-     * address with another disk is about to swap this one in.
+     * A removed follower may or may not have received the configuration without it. Only one that a leader has applied is final, and a
+     * leader that has this member's address with another disk is about to swap this one in.
      */
     private boolean isExcludedByLeader() {
         Set<MemberAddress> addresses = new HashSet<>(listOtherAddresses(replica.getVoterSet()));
@@ -98,6 +111,7 @@ public final class RatisSupervisor {
                 .toList();
         return statuses.stream()
                 .filter(status -> status.isLeader()
+                        && status.appliedIndex() >= status.voterSet().getEntryIndex()
                         && status.voterSet().version() >= replica.getVoterSet().version()
                         && status.lastEntry().compareTo(replica.getLastEntry()) > 0)
                 .anyMatch(status -> status.voterSet().listAllVoters().stream().noneMatch(this::hasOwnAddress));

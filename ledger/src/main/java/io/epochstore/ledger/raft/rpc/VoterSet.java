@@ -28,6 +28,11 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
         return version % VERSIONS_PER_TERM;
     }
 
+    /** Returns the index of the set's log entry, or a negative number if it has none. */
+    public long getEntryIndex() {
+        return getEntryNumber() - 2;
+    }
+
     /** Returns a hash of the voters and the old voters. Unlike {@link #getEntryNumber}, it stays the same in a new term. */
     public long computeFingerprint() {
         String text = Stream.of(voters, oldVoters)
@@ -59,11 +64,6 @@ public record VoterSet(long version, List<Voter> voters, List<Voter> oldVoters) 
 
     public LedgerMembership toMembership() {
         return new LedgerMembership(version, toEndpoints(voters), toEndpoints(oldVoters));
-    }
-
-    /** Whether {@code voter} is named other than by a joint change that adds it, which may still be overwritten. */
-    public boolean isEstablishedVoter(Voter voter) {
-        return (oldVoters.isEmpty() ? voters : oldVoters).contains(voter);
     }
 
     /** Whether {@code group} holds a majority of the voters, and of the old voters too during a joint change. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -48,10 +49,7 @@ public final class ElectionAdapter extends RoleInfo {
         RaftServerImpl server = (RaftServerImpl) division;
         RaftPeerId candidateId = RaftPeerId.valueOf(request.getServerRequest().getRequestorId());
         synchronized (server) {
-            LifeCycle lifeCycle = (LifeCycle) RatisTypes.readField(server, "lifeCycle");
-            if (lifeCycle.compareAndTransition(LifeCycle.State.STARTING, LifeCycle.State.RUNNING)) {
-                server.getRole().startFollowerState(server, "vote requested");
-            }
+            startFollower(server, "vote requested");
             if (!server.getRaftConf().containsInConf(candidateId) && canGrantVote(server, request)) {
                 return grantVote(server, candidateId, request);
             }
@@ -59,7 +57,26 @@ public final class ElectionAdapter extends RoleInfo {
         return server.requestVote(request);
     }
 
-    /** A candidate that the voter does not know needs a newer log, and so is not one that was removed. */
+    /**
+     * Starts the election timer of a member whose addition or removal may be incomplete. Ratis waits for a leader's call, but this
+     * member may have the only log for which the others vote.
+     */
+    public static void startElectionTimer(RaftServer.Division division) {
+        if (ConfigurationTracker.getTracker(division).isPossibleVoter()) {
+            synchronized (division) {
+                startFollower((RaftServerImpl) division, "no leader");
+            }
+        }
+    }
+
+    private static void startFollower(RaftServerImpl server, String reason) {
+        LifeCycle lifeCycle = (LifeCycle) RatisTypes.readField(server, "lifeCycle");
+        if (lifeCycle.compareAndTransition(LifeCycle.State.STARTING, LifeCycle.State.RUNNING)) {
+            server.getRole().startFollowerState(server, reason);
+        }
+    }
+
+    /** A candidate that the voter does not know needs a newer log, and so is not one that missed its removal. */
     private static boolean canGrantVote(RaftServerImpl server, RequestVoteRequestProto request) {
         ServerState state = server.getState();
         boolean hasLeader = server.getInfo().isLeader()
@@ -113,12 +130,13 @@ public final class ElectionAdapter extends RoleInfo {
                     }
                     synchronized (server) {
                         checkCurrentElection(proxy);
-                        // Ratis would close a member whose removal or addition is in progress, and whose vote is
-                        // needed.
-                        return method.getName().equals("shutdown")
-                                ? server.changeToFollowerAndPersistMetadata(
-                                        server.getState().getCurrentTerm(), false, "not a voter")
-                                : invokeMethod(defaultAdapter, method, arguments);
+                        return switch (method.getName()) {
+                            case "initElection" -> initElection(server, (LeaderElection.Phase) arguments[0]);
+                            // Ratis would close a member whose removal or addition is in progress, and whose vote is
+                            // needed.
+                            case "shutdown" -> endCandidacy(server, "not a voter");
+                            default -> invokeMethod(defaultAdapter, method, arguments);
+                        };
                     }
                 });
         LeaderElection task = LeaderElection.newInstance(adapter, false);
@@ -130,6 +148,47 @@ public final class ElectionAdapter extends RoleInfo {
     CompletableFuture<Void> shutdownLeaderElection() {
         Election election = currentElection.getAndSet(null);
         return election == null ? CompletableFuture.completedFuture(null) : election.task.shutdown();
+    }
+
+    /** An outgoing member is a candidate until its removal is committed (Ongaro's dissertation, section 4.2.2). */
+    @SuppressWarnings("FutureReturnValueIgnored") // The future completes when the calling thread ends.
+    private static LeaderElection.ConfAndTerm initElection(RaftServerImpl server, LeaderElection.Phase phase)
+            throws IOException {
+        ConfigurationTracker tracker = ConfigurationTracker.getTracker(server);
+        if (!isConsistentWithLog(tracker)) {
+            server.getState().setLeader(null, phase);
+            endCandidacy(server, "the voters differ from the log's");
+            throw new IllegalStateException("the voters differ from the log's");
+        }
+        LeaderElection.ConfAndTerm election = server.getState().initElection(phase);
+        RaftConfigurationImpl configuration = election.getConf();
+        if (configuration.containsInConf(server.getId()) || !tracker.isPossibleVoter()) {
+            return election;
+        }
+        // Ratis requires the candidate among the new voters, and a majority of each set. So the sets change sides.
+        PeerConfiguration candidateSet = configuration.containsInOldConf(server.getId())
+                ? configuration.getOldConf()
+                : new PeerConfiguration(List.of(server.getPeer()));
+        return new LeaderElection.ConfAndTerm(
+                RaftConfigurationImpl.newBuilder()
+                        .setConf(candidateSet)
+                        .setOldConf(configuration.getConf())
+                        .build(),
+                election.getTerm());
+    }
+
+    /** After an exception, Ratis would leave the member a candidate without an election. */
+    private static boolean isConsistentWithLog(ConfigurationTracker tracker) {
+        try {
+            return tracker.isConsistentWithLog();
+        } catch (IOException e) {
+            LOG.warn("cannot read the configurations of the log", e);
+            return false;
+        }
+    }
+
+    private static CompletableFuture<Void> endCandidacy(RaftServerImpl server, String reason) throws IOException {
+        return server.changeToFollowerAndPersistMetadata(server.getState().getCurrentTerm(), false, reason);
     }
 
     @SuppressWarnings("ReferenceEquality") // The proxy would forward a call of equals.

@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
 import io.epochstore.core.runtime.Lane;
+import io.epochstore.ledger.raft.rpc.Voter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -16,6 +19,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
@@ -156,26 +161,59 @@ class FollowerAppenderTest {
         }
     }
 
+    /** Ratis would restart the appender, but keep counting the match index of the former one. */
     @Test
-    void leavesAnyOtherIllegalStateToRatisWhichRestartsTheAppender(@TempDir Path directory) throws Exception {
+    void commitsWithAVoterAfterAnExceptionInItsAppender(@TempDir Path directory) throws Exception {
         try (InMemoryGroup group = new InMemoryGroup(directory)) {
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == 0);
-            Thread appender = group.getAppenderThread("b");
-
+            AtomicBoolean hasFailed = new AtomicBoolean();
             group.setAppenderSnapshot("b", () -> {
-                if (Thread.currentThread().equals(appender)) {
+                if (!hasFailed.getAndSet(true)) {
                     throw new IllegalStateException("injected failure");
                 }
                 return null;
             });
+            await().atMost(InMemoryGroup.TIMEOUT).untilTrue(hasFailed);
+            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME) && target.equals("b"));
 
-            assertThat(appender.join(InMemoryGroup.TIMEOUT))
-                    .as("the appender has ended")
-                    .isTrue();
             long index = group.submitRequest(0, RaftClientRequest.writeRequestType())
-                    .get()
+                    .get(InMemoryGroup.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
                     .getLogIndex();
+
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == index);
+        }
+    }
+
+    /** Ratis marks a member as caught up only after it has appended the joint configuration, and {@link Promotion} limits until then. */
+    @Test
+    void completesAnAdditionOnAnIdleLogAfterALimitedAcknowledgment(@TempDir Path directory) throws Exception {
+        try (InMemoryGroup group = new InMemoryGroup(directory)) {
+            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME) && !target.equals("c"));
+            CompletableFuture<Void> application = group.stallFollowerStateMachines();
+            int jointIndex = Promotion.MAX_LAG_ENTRIES + 8;
+            for (int index = 1; index < jointIndex; index++) {
+                group.submitRequest(0, RaftClientRequest.writeRequestType()).get();
+            }
+            RaftLog leaderLog = group.getLog(0);
+            // Ratis registers the peers of a configuration between those two steps.
+            var votersById = new ConcurrentHashMap<RaftPeerId, Voter>() {
+                @Override
+                public Voter put(RaftPeerId id, Voter voter) {
+                    if (leaderLog.getNextIndex() > jointIndex) {
+                        await().atMost(InMemoryGroup.TIMEOUT)
+                                .until(() -> group.getLog(3).getFlushIndex() >= jointIndex);
+                    }
+                    return super.put(id, voter);
+                }
+            };
+            ((Map<?, ?>) RatisTypes.readField(group.getRpc(0), "votersById"))
+                    .forEach((id, voter) -> votersById.put((RaftPeerId) id, (Voter) voter));
+            RatisTypes.replaceField(group.getRpc(0), "votersById", votersById);
+
+            CompletableFuture<RaftClientReply> change = group.addVoter("d");
+
+            assertThat(change).succeedsWithin(InMemoryGroup.TIMEOUT).matches(RaftClientReply::isSuccess);
+            application.complete(null);
         }
     }
 

@@ -30,12 +30,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -48,8 +53,10 @@ import org.apache.ratis.proto.RaftProtos.TermIndexProto;
 import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ConfigurationTracker;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
@@ -87,6 +94,11 @@ class MemberLifeCycleTest {
     /** Every call is answered with a vote once this completes, or dropped while it is null. */
     private volatile CompletableFuture<Void> voteGrant;
 
+    /** If set, the answer to every request for a status. */
+    private volatile MemberStatus leaderStatus;
+
+    private final AtomicInteger statusCallCount = new AtomicInteger();
+    private volatile TermIndexProto voterLastEntry = TermIndexProto.getDefaultInstance();
     private volatile Duration roundTrip = Duration.ZERO;
 
     @TempDir
@@ -192,6 +204,189 @@ class MemberLifeCycleTest {
 
             assertThat(replica.getLastEntry()).isEqualTo(new EntryId(TERM, 2));
             assertThat(getDivision(replica).getRaftConf().getCurrentPeers()).hasSize(3);
+        }
+    }
+
+    /** Ratis appends on its executor, after it has checked the leader's term and released the server's lock. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsItsTermUntilAnAcceptedAppendIsInItsLog(boolean isVote) throws Exception {
+        try (RatisReplica replica = startFollower(List.of(leader, peer, member));
+                var executor = new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>())) {
+            CompletableFuture<Void> appendPermit = new CompletableFuture<>();
+            executor.execute(appendPermit::join);
+            RatisTypes.replaceField(getDivision(replica), "serverExecutor", executor);
+            var append = new FutureTask<>(() -> replica.handleCall(
+                    createAppend(TERM, 1, List.of(createConfigurationEntry(1, List.of(leader, peer, member))))));
+            var laterCall = new FutureTask<Object>(() ->
+                    isVote ? requestVote(replica, peer, 0) : replica.handleCall(createAppend(TERM + 1, 1, List.of())));
+            try {
+                Thread.ofPlatform().start(append);
+                await().atMost(InMemoryGroup.TIMEOUT)
+                        .until(() -> !executor.getQueue().isEmpty());
+                Thread caller = Thread.ofPlatform().start(laterCall);
+                await().atMost(InMemoryGroup.TIMEOUT)
+                        .until(() -> replica.getTerm() > TERM || caller.getState() == Thread.State.BLOCKED);
+
+                assertThat(replica.getTerm()).isEqualTo(TERM);
+            } finally {
+                appendPermit.complete(null);
+            }
+            append.get();
+            assertThat(laterCall.get())
+                    .as("a vote for a candidate without the entry")
+                    .isNotEqualTo(true);
+            assertThat(replica.getTerm()).isEqualTo(TERM + 1);
+        }
+    }
+
+    @Test
+    @SuppressWarnings("unchecked")
+    void isNotElectedWhileItsVotersDifferFromItsLog() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            Object tracker =
+                    RatisTypes.readField(RatisTypes.readField(getDivision(replica), "state"), "configurationManager");
+            var configurations = (Map<Long, RaftConfiguration>) RatisTypes.readField(tracker, "logConfigurations");
+            synchronized (tracker) {
+                configurations.put(1L, LogProtoUtils.toRaftConfiguration(createConfigurationEntry(1, List.of(member))));
+            }
+
+            await().atMost(InMemoryGroup.TIMEOUT).during(Duration.ofSeconds(2)).until(() -> replica.getTerm() == TERM);
+
+            synchronized (tracker) {
+                configurations.remove(1L);
+            }
+            voteGrant = CompletableFuture.completedFuture(null);
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> replica.getLastEntry().term() > TERM);
+        }
+    }
+
+    @Test
+    void countsTheVoteOfAFounderThatHasReceivedNoEntry() throws IOException {
+        voterLastEntry = TermIndexProto.newBuilder().setIndex(-1).build();
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            voteGrant = CompletableFuture.completedFuture(null);
+
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> replica.getLastEntry().term() > TERM);
+        }
+    }
+
+    /** With the longest log it votes for no other member, and no call need reach it after its restart. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void isElectedWhileItsRemovalIsUncommitted(boolean isJoint) throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            LogEntryProto removal = isJoint
+                    ? createJointEntry(List.of(leader, member), List.of(leader))
+                    : createConfigurationEntry(1, List.of(leader));
+            replica.handleCall(createAppend(TERM, 1, List.of(removal)));
+        }
+        voteGrant = CompletableFuture.completedFuture(null);
+        try (RatisReplica replica = createReplica()) {
+            replica.start();
+            FutureTask<Void> supervision = startSupervisor(new RatisSupervisor(replica, client, () -> false));
+            try {
+                await().atMost(InMemoryGroup.TIMEOUT)
+                        .until(() -> replica.getLastEntry().term() > TERM);
+            } finally {
+                supervision.cancel(true);
+            }
+        }
+    }
+
+    @Test
+    void exitsOnlyOnceTheLeaderHasAppliedItsRemoval() throws Exception {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            leaderStatus = createLeaderStatus(2, 1);
+            var supervisor = new RatisSupervisor(replica, client, () -> false);
+            FutureTask<Void> supervision = startSupervisor(supervisor);
+            await().atMost(InMemoryGroup.TIMEOUT).until(() -> statusCallCount.get() >= 3 || supervision.isDone());
+            assertThat(supervision).isNotDone();
+
+            leaderStatus = createLeaderStatus(2, 2);
+
+            assertThat(supervision).succeedsWithin(InMemoryGroup.TIMEOUT);
+            assertThat(supervisor.wasRemoved()).isTrue();
+        }
+    }
+
+    /** A new leader ends an uncommitted joint configuration with its first entry, and the next one may overwrite both. */
+    @Test
+    void keepsRunningIfTheLastEntryOfItsAdditionIsOverwritten() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader))) {
+            replica.handleCall(createAppend(TERM, 1, List.of(createConfigurationEntry(1, List.of(leader, member)))));
+            replica.handleCall(createAppend(TERM, 1, List.of()));
+            leaderStatus = createLeaderStatus(2, 2);
+
+            assertKeepsRunning(replica);
+        }
+    }
+
+    @Test
+    void sendsItsAppliedVotersWithASnapshot() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            await().atMost(InMemoryGroup.TIMEOUT)
+                    .until(() -> replica.getApplied().entry().index() == 0);
+            LogEntryProto joint = createJointEntry(List.of(leader, member), List.of(leader, member, peer));
+            replica.handleCall(createAppend(TERM, 1, List.of(joint)));
+
+            InstallSnapshotRequestProto request = SnapshotTransfer.attachAppliedConfiguration(
+                    getDivision(replica),
+                    InstallSnapshotRequestProto.newBuilder()
+                            .setLastRaftConfigurationLogEntryProto(joint)
+                            .build());
+
+            assertThat(request.getLastRaftConfigurationLogEntryProto().getIndex())
+                    .isZero();
+        }
+    }
+
+    /** A leader of release 0.4.0 sends its newest configuration, which the next one may overwrite at any index. */
+    @ParameterizedTest
+    @ValueSource(longs = {101, 105})
+    void prefersTheVotersOfItsLogToThoseOfASnapshotAfterARestart(long storedIndex) throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            installSnapshot(replica, createConfigurationEntry(storedIndex, List.of(leader, member, peer)));
+            replica.handleCall(
+                    createAppend(TERM, 101, List.of(createConfigurationEntry(101, List.of(leader, member)))));
+        }
+
+        try (RatisReplica replica = createReplica()) {
+            replica.start();
+
+            assertThat(replica.getVoterSet().voters()).containsExactlyInAnyOrder(leader, member);
+        }
+    }
+
+    @Test
+    void keepsTheVotersOfASnapshotWhileItAppendsTheEntriesBeforeThem() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            installSnapshot(replica, createConfigurationEntry(105, List.of(leader, member, peer)));
+
+            replica.handleCall(createAppend(TERM, 101, List.of(createMetadataEntry(101))));
+
+            assertThat(replica.getVoterSet().voters()).containsExactlyInAnyOrder(leader, member, peer);
+        }
+    }
+
+    /** As a leader, it would send the overwritten entries before the snapshot's index to a lagging follower. */
+    @Test
+    void dropsALogThatConflictsWithASnapshotAndExtendsBeyondIt() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(leader, member))) {
+            replica.handleCall(createAppend(
+                    TERM,
+                    1,
+                    LongStream.rangeClosed(1, 110)
+                            .mapToObj(index -> createConfigurationEntry(index, List.of(leader, member, peer)))
+                            .toList()));
+
+            installSnapshot(replica, TERM + 1, createConfigurationEntry(0, List.of(leader, member)));
+
+            assertThat(getDivision(replica).getRaftLog().getTermIndex(99)).isNull();
+            assertThat(replica.getLastEntry()).isEqualTo(new EntryId(TERM + 1, 100));
+            assertThat(replica.getVoterSet().voters()).containsExactlyInAnyOrder(leader, member);
         }
     }
 
@@ -440,6 +635,49 @@ class MemberLifeCycleTest {
         return replica;
     }
 
+    private void installSnapshot(RatisReplica replica, LogEntryProto configuration) {
+        installSnapshot(replica, TERM, configuration);
+    }
+
+    /** Installs a snapshot of index 100. As a leader does, sends a heartbeat before each attempt. */
+    private void installSnapshot(RatisReplica replica, long term, LogEntryProto configuration) {
+        await().atMost(InMemoryGroup.TIMEOUT)
+                .until(() -> getDivision(replica).getInfo().getLastAppliedIndex() == 0);
+        await().atMost(InMemoryGroup.TIMEOUT).ignoreExceptions().untilAsserted(() -> {
+            replica.handleCall(createAppend(term, 1, List.of()));
+            replica.handleCall(new CallRatis(
+                    member.raftId(),
+                    RatisMethod.INSTALL_SNAPSHOT,
+                    createSnapshotRequest(term, 100, SNAPSHOT)
+                            .setLastRaftConfigurationLogEntryProto(configuration)
+                            .build()
+                            .toByteArray()));
+        });
+        await().atMost(InMemoryGroup.TIMEOUT)
+                .until(() -> getDivision(replica).getInfo().getLastAppliedIndex() == 100);
+    }
+
+    /** Returns the status of a leader whose last entry, at {@code configurationIndex}, makes it the only voter. */
+    private MemberStatus createLeaderStatus(long configurationIndex, long appliedIndex) {
+        long term = TERM + 1;
+        return new MemberStatus(
+                leader,
+                UUID.randomUUID(),
+                ProcessVersion.CURRENT,
+                RatisTypes.toVoterSet(
+                        LogProtoUtils.toRaftConfiguration(
+                                createConfigurationEntry(configurationIndex, List.of(leader))),
+                        term),
+                term,
+                new EntryId(term, configurationIndex),
+                appliedIndex,
+                0,
+                true,
+                leader.name(),
+                true,
+                null);
+    }
+
     private FutureTask<Void> startSupervisor(RatisSupervisor supervisor) {
         FutureTask<Void> supervision = new FutureTask<>(() -> {
             supervisor.superviseUntilClosed();
@@ -468,11 +706,15 @@ class MemberLifeCycleTest {
 
     @SuppressWarnings("FutureReturnValueIgnored") // The handler receives the result.
     private void answerCall(Request.MemberCall call, long timeoutNanos, Consumer<Response> handler) {
-        if (voteGrant == null || timeoutNanos < roundTrip.toNanos()) {
+        if (leaderStatus != null && MemberRequest.CODEC.decode(call.payload()) instanceof MemberRequest.GetStatus) {
+            statusCallCount.incrementAndGet();
+            handler.accept(new Response.MemberResult(MemberReply.CODEC.encode(leaderStatus)));
+            return;
+        } else if (voteGrant == null || timeoutNanos < roundTrip.toNanos()) {
             handler.accept(new Response.Failure(ErrorCode.TIMEOUT, "dropped"));
             return;
         }
-        RequestVoteReplyProto.Builder vote = RequestVoteReplyProto.newBuilder();
+        RequestVoteReplyProto.Builder vote = RequestVoteReplyProto.newBuilder().setLastEntry(voterLastEntry);
         vote.getServerReplyBuilder().setSuccess(true).setReplyId(ByteString.copyFromUtf8(leader.raftId()));
         MemberReply reply = MemberRequest.CODEC.decode(call.payload()) instanceof MemberRequest.GetStatus
                 ? new MemberStatus(
@@ -507,20 +749,26 @@ class MemberLifeCycleTest {
     }
 
     private CallRatis createSnapshotCall(long index, byte[] content) {
+        return new CallRatis(
+                member.raftId(),
+                RatisMethod.INSTALL_SNAPSHOT,
+                createSnapshotRequest(TERM, index, content).build().toByteArray());
+    }
+
+    private InstallSnapshotRequestProto.Builder createSnapshotRequest(long term, long index, byte[] content) {
         InstallSnapshotRequestProto.Builder request = InstallSnapshotRequestProto.newBuilder()
                 .setServerRequest(createHeader(leader))
-                .setLeaderTerm(TERM);
+                .setLeaderTerm(term);
         request.getSnapshotChunkBuilder()
                 .setRequestId(UUID.randomUUID().toString())
-                .setTermIndex(TermIndexProto.newBuilder().setTerm(TERM).setIndex(index))
+                .setTermIndex(TermIndexProto.newBuilder().setTerm(term).setIndex(index))
                 .setDone(true)
                 .addFileChunksBuilder()
-                .setFilename("sm/" + SimpleStateMachineStorage.getSnapshotFileName(TERM, index))
+                .setFilename("sm/" + SimpleStateMachineStorage.getSnapshotFileName(term, index))
                 .setData(ByteString.copyFrom(content))
                 .setFileDigest(ByteString.copyFrom(MD5FileUtil.newMD5().digest(content)))
                 .setDone(true);
-        return new CallRatis(
-                member.raftId(), RatisMethod.INSTALL_SNAPSHOT, request.build().toByteArray());
+        return request;
     }
 
     private RaftRpcRequestProto.Builder createHeader(Voter sender) {
@@ -528,6 +776,12 @@ class MemberLifeCycleTest {
                 .setRequestorId(RatisTypes.toPeer(sender).getId().toByteString())
                 .setReplyId(RatisTypes.toPeer(member).getId().toByteString())
                 .setRaftGroupId(ProtoUtils.toRaftGroupIdProtoBuilder(groupId));
+    }
+
+    private static LogEntryProto createMetadataEntry(long index) {
+        LogEntryProto.Builder entry = LogEntryProto.newBuilder().setTerm(TERM).setIndex(index);
+        entry.getMetadataEntryBuilder().setCommitIndex(0);
+        return entry.build();
     }
 
     private static LogEntryProto createJointEntry(List<Voter> oldVoters, List<Voter> voters) {
