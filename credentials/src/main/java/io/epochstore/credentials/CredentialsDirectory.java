@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * ca.pem, ca-key.pem   the CA; clients need the first, and only this class the second
  * ROLE.token           the newest token of each role, for clients
  * tokens/NAME.token    each named write token, for its clients
+ * .lock                see {@link DirectoryLock}
  * hosts                the hosts that the certificates of all storage machines share
  * server/              the originals of the files that are equal on all machines
  * machines/NAME/       what one machine loads, as {@link Credentials} defines it; every change updates them all
@@ -80,11 +81,27 @@ public final class CredentialsDirectory {
         return Tokens.readFile(getTokenFile(role));
     }
 
+    /** Every change takes this lock. A caller takes it too if it reads or copies files after a change. */
+    public DirectoryLock lockDirectory() {
+        return DirectoryLock.acquireLock(path);
+    }
+
+    private DirectoryLock createAndLockDirectory() {
+        try {
+            Files.createDirectories(path);
+        } catch (IOException e) {
+            throw new ToolException("cannot create " + path, e);
+        }
+        return lockDirectory();
+    }
+
     /** Creates one token for each role. Never overwrites existing credentials. */
     public void createTokens() {
-        checkAbsent(Files.exists(sharedFiles.tokenFile));
-        for (Role role : TOKEN_ROLES) {
-            addToken(role);
+        try (var _ = createAndLockDirectory()) {
+            checkAbsent(Files.exists(sharedFiles.tokenFile));
+            for (Role role : TOKEN_ROLES) {
+                addToken(role);
+            }
         }
     }
 
@@ -94,11 +111,13 @@ public final class CredentialsDirectory {
      * @param sharedHosts the hosts under which HTTPS clients reach any storage machine
      */
     public void createAuthority(List<String> sharedHosts) {
-        checkAbsent(authority.exists());
-        addSharedHosts(sharedHosts);
-        authority.createFirstAuthority();
-        sharedFiles.writeGossipKeys(Stream.of(generateSecret()));
-        sharedFiles.addRevocations(List.of());
+        try (var _ = createAndLockDirectory()) {
+            checkAbsent(authority.exists());
+            addSharedHosts(sharedHosts);
+            authority.createFirstAuthority();
+            sharedFiles.writeGossipKeys(Stream.of(generateSecret()));
+            sharedFiles.addRevocations(List.of());
+        }
     }
 
     /**
@@ -106,17 +125,19 @@ public final class CredentialsDirectory {
      * its key, and remains only for {@link #listVersion1Hosts}. Idempotent.
      */
     public void convertFromVersion1() {
-        if (!Files.exists(sharedFiles.tokenFile)) {
-            throw new ToolException(
-                    "%s is missing; expected the directory that `credentials create` wrote, not a machine's copy"
-                            .formatted(sharedFiles.tokenFile));
+        try (var _ = lockDirectory()) {
+            if (!Files.exists(sharedFiles.tokenFile)) {
+                throw new ToolException(
+                        "%s is missing; expected the directory that `credentials create` wrote, not a machine's copy"
+                                .formatted(sharedFiles.tokenFile));
+            }
+            sharedFiles.addRevocations(List.of());
+            sharedFiles.hashPlainTokens();
+            sharedFiles.checkTokens();
+            Stream.of(Credentials.PRIVATE_KEY_FILE, Credentials.CA_FILE)
+                    .map(sharedFiles.tokenFile::resolveSibling)
+                    .forEach(PrivateFiles::deleteTree);
         }
-        sharedFiles.addRevocations(List.of());
-        sharedFiles.hashPlainTokens();
-        sharedFiles.checkTokens();
-        Stream.of(Credentials.PRIVATE_KEY_FILE, Credentials.CA_FILE)
-                .map(sharedFiles.tokenFile::resolveSibling)
-                .forEach(PrivateFiles::deleteTree);
     }
 
     /** Returns the hosts of the certificate that all machines shared in release 0.1.0, if there was one. */
@@ -131,13 +152,19 @@ public final class CredentialsDirectory {
      * @throws IllegalArgumentException before any change, if one of them covers the host of a ledger member
      */
     public void shareHosts(List<String> hosts) {
-        List<Machine> machines = listMachines();
-        new ImpersonationCheck(machines, hosts).checkSharedHosts();
-        addSharedHosts(hosts);
-        for (Machine machine : machines) {
-            if (!machine.identity().isMember() && !machine.hosts().containsAll(hosts)) {
-                issueCertificate(
-                        machine.name(), false, machine.identity().namePatterns(), machine.hosts(), DEFAULT_VALIDITY);
+        try (var _ = lockDirectory()) {
+            List<Machine> machines = listMachines();
+            new ImpersonationCheck(machines, hosts).checkSharedHosts();
+            addSharedHosts(hosts);
+            for (Machine machine : machines) {
+                if (!machine.identity().isMember() && !machine.hosts().containsAll(hosts)) {
+                    issueCertificate(
+                            machine.name(),
+                            false,
+                            machine.identity().namePatterns(),
+                            machine.hosts(),
+                            DEFAULT_VALIDITY);
+                }
             }
         }
     }
@@ -175,31 +202,36 @@ public final class CredentialsDirectory {
      */
     public Path issueCertificate(
             String name, boolean isMember, List<String> namePatterns, List<String> hosts, Duration validity) {
-        if (namePatterns.isEmpty() || !namePatterns.stream().allMatch(NAME_PATTERN.asMatchPredicate())) {
-            throw new IllegalArgumentException(
-                    "invalid process names %s, expected NAME or PREFIX* for each".formatted(namePatterns));
+        try (var _ = lockDirectory()) {
+            if (namePatterns.isEmpty() || !namePatterns.stream().allMatch(NAME_PATTERN.asMatchPredicate())) {
+                throw new IllegalArgumentException(
+                        "invalid process names %s, expected NAME or PREFIX* for each".formatted(namePatterns));
+            }
+            Path directory = getMachineDirectory(name);
+            Optional<MachineIdentity> oldIdentity = findMachine(name).map(Machine::identity);
+            if (oldIdentity.isPresent() && oldIdentity.get().isMember() != isMember) {
+                throw new IllegalArgumentException("%s is for %s already"
+                        .formatted(directory, oldIdentity.get().describeProcesses()));
+            }
+            var identity = new MachineIdentity(
+                    oldIdentity.map(MachineIdentity::machineId).orElseGet(UUID::randomUUID), isMember, namePatterns);
+            List<String> sharedHosts =
+                    SharedFiles.readLines(getSharedHostsFile()).toList();
+            List<Machine> others = listMachines().stream()
+                    .filter(other -> !other.name().equals(name))
+                    .toList();
+            new ImpersonationCheck(others, sharedHosts).checkMachine(identity, hosts);
+            List<String> allHosts = isMember
+                    ? hosts
+                    : Stream.concat(hosts.stream(), sharedHosts.stream())
+                            .distinct()
+                            .toList();
+            // The certificate is written last, since it marks the directory as complete.
+            hosts.forEach(HostNames::parseHost);
+            copySharedFiles(directory);
+            authority.issueCertificate(identity, allHosts, validity, directory);
+            return directory;
         }
-        Path directory = getMachineDirectory(name);
-        Optional<MachineIdentity> oldIdentity = findMachine(name).map(Machine::identity);
-        if (oldIdentity.isPresent() && oldIdentity.get().isMember() != isMember) {
-            throw new IllegalArgumentException("%s is for %s already"
-                    .formatted(directory, oldIdentity.get().describeProcesses()));
-        }
-        var identity = new MachineIdentity(
-                oldIdentity.map(MachineIdentity::machineId).orElseGet(UUID::randomUUID), isMember, namePatterns);
-        List<String> sharedHosts = SharedFiles.readLines(getSharedHostsFile()).toList();
-        List<Machine> others = listMachines().stream()
-                .filter(other -> !other.name().equals(name))
-                .toList();
-        new ImpersonationCheck(others, sharedHosts).checkMachine(identity, hosts);
-        List<String> allHosts = isMember
-                ? hosts
-                : Stream.concat(hosts.stream(), sharedHosts.stream()).distinct().toList();
-        // The certificate is written last, since it marks the directory as complete.
-        hosts.forEach(HostNames::parseHost);
-        copySharedFiles(directory);
-        authority.issueCertificate(identity, allHosts, validity, directory);
-        return directory;
     }
 
     /** Makes a new token the newest of {@code role}. */

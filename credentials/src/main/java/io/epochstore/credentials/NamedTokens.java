@@ -21,31 +21,35 @@ public final class NamedTokens {
 
     /** Returns the file of the new token, or throws {@link IllegalArgumentException} if its name is in use. */
     public Path createToken(NamedToken definition) {
-        if (hasToken(definition.name())) {
-            throw new IllegalArgumentException(
-                    "the token '%s' exists already; revoke it, or choose another name".formatted(definition.name()));
+        try (var _ = directory.lockDirectory()) {
+            if (hasToken(definition.name())) {
+                throw new IllegalArgumentException("the token '%s' exists already; revoke it, or choose another name"
+                        .formatted(definition.name()));
+            }
+            String token = CredentialsDirectory.generateSecret();
+            Path file = getTokenFile(definition.name());
+            // The hash is written last, so that an interrupted command can be repeated.
+            PrivateFiles.replaceFile(file, token + "\n");
+            directory.sharedFiles.addNamedToken(definition, token);
+            directory.updateMachineDirectories();
+            return file;
         }
-        String token = CredentialsDirectory.generateSecret();
-        Path file = getTokenFile(definition.name());
-        // The hash is written last, so that an interrupted command can be repeated.
-        PrivateFiles.replaceFile(file, token + "\n");
-        directory.sharedFiles.addNamedToken(definition, token);
-        directory.updateMachineDirectories();
-        return file;
     }
 
     /** Throws {@link IllegalArgumentException} before any change if a name is unknown. An interrupted call can be repeated. */
     public void revokeTokens(List<String> names) {
-        for (String name : names) {
-            if (!hasToken(name) && !Files.exists(getTokenFile(new NamedToken(name, List.of()).name()))) {
-                throw new IllegalArgumentException(
-                        "the token '%s' is unknown or revoked; see `epochstore credentials token list`"
-                                .formatted(name));
+        try (var _ = directory.lockDirectory()) {
+            for (String name : names) {
+                if (!hasToken(name) && !Files.exists(getTokenFile(new NamedToken(name, List.of()).name()))) {
+                    throw new IllegalArgumentException(
+                            "the token '%s' is unknown or revoked; see `epochstore credentials token list`"
+                                    .formatted(name));
+                }
             }
+            directory.sharedFiles.removeNamedTokens(names);
+            directory.updateMachineDirectories();
+            names.forEach(name -> PrivateFiles.deleteTree(getTokenFile(name)));
         }
-        directory.sharedFiles.removeNamedTokens(names);
-        directory.updateMachineDirectories();
-        names.forEach(name -> PrivateFiles.deleteTree(getTokenFile(name)));
     }
 
     private boolean hasToken(String name) {

@@ -33,83 +33,103 @@ public final class Rotation {
 
     /** Makes a new token the newest of {@code role}. The older ones stay valid until {@link #revokeOldTokens}. */
     public void addToken(Role role) {
-        directory.addToken(role);
-        directory.updateMachineDirectories();
+        try (var _ = directory.lockDirectory()) {
+            directory.addToken(role);
+            directory.updateMachineDirectories();
+        }
     }
 
     public void revokeOldTokens(Role role) {
-        sharedFiles.replaceTokens(role, directory.readToken(role));
-        directory.updateMachineDirectories();
+        try (var _ = directory.lockDirectory()) {
+            sharedFiles.replaceTokens(role, directory.readToken(role));
+            directory.updateMachineDirectories();
+        }
     }
 
     public void addGossipKey() {
-        List<String> keys = sharedFiles.listGossipKeys();
-        if (!hasNextGossipKey()) {
-            SharedFiles.writeLines(nextGossipKeyFile, Stream.of(CredentialsDirectory.generateSecret()));
+        try (var _ = directory.lockDirectory()) {
+            List<String> keys = sharedFiles.listGossipKeys();
+            if (!hasNextGossipKey()) {
+                SharedFiles.writeLines(nextGossipKeyFile, Stream.of(CredentialsDirectory.generateSecret()));
+            }
+            sharedFiles.writeGossipKeys(Stream.concat(keys.stream(), SharedFiles.readLines(nextGossipKeyFile)));
+            directory.updateMachineDirectories();
         }
-        sharedFiles.writeGossipKeys(Stream.concat(keys.stream(), SharedFiles.readLines(nextGossipKeyFile)));
-        directory.updateMachineDirectories();
     }
 
     public void activateGossipKey() {
-        List<String> keys = sharedFiles.listGossipKeys();
-        requireStep(keys.size() > 1, "there is no new gossip key", "rotate");
-        requireStep(
-                hasNextGossipKey() || !Files.exists(nextGossipKeyFile),
-                "a revoked machine has the new gossip key",
-                "rotate");
-        sharedFiles.writeGossipKeys(Stream.concat(SharedFiles.readLines(nextGossipKeyFile), keys.stream()));
-        directory.updateMachineDirectories();
-        PrivateFiles.deleteTree(nextGossipKeyFile);
+        try (var _ = directory.lockDirectory()) {
+            List<String> keys = sharedFiles.listGossipKeys();
+            requireStep(keys.size() > 1, "there is no new gossip key", "rotate");
+            requireStep(
+                    hasNextGossipKey() || !Files.exists(nextGossipKeyFile),
+                    "a revoked machine has the new gossip key",
+                    "rotate");
+            sharedFiles.writeGossipKeys(Stream.concat(SharedFiles.readLines(nextGossipKeyFile), keys.stream()));
+            directory.updateMachineDirectories();
+            PrivateFiles.deleteTree(nextGossipKeyFile);
+        }
     }
 
     public void revokeOldGossipKeys() {
-        requireStep(!Files.exists(nextGossipKeyFile), "the new gossip key is not in use", "activate");
-        sharedFiles.writeGossipKeys(sharedFiles.listGossipKeys().stream().limit(1));
-        directory.updateMachineDirectories();
+        try (var _ = directory.lockDirectory()) {
+            requireStep(!Files.exists(nextGossipKeyFile), "the new gossip key is not in use", "activate");
+            sharedFiles.writeGossipKeys(sharedFiles.listGossipKeys().stream().limit(1));
+            directory.updateMachineDirectories();
+        }
     }
 
     public void addAuthority() {
-        if (!authority.hasInactiveSuccessor()) {
-            authority.addSuccessor();
+        try (var _ = directory.lockDirectory()) {
+            if (!authority.hasInactiveSuccessor()) {
+                authority.addSuccessor();
+            }
+            directory.updateMachineDirectories();
         }
-        directory.updateMachineDirectories();
     }
 
     /** Has the new CA sign from now on, beginning with a certificate for every machine. */
     public void activateAuthority(Duration validity) {
-        requireStep(authority.listCertificates().size() > 1, "there is no new CA", "rotate");
-        if (authority.hasInactiveSuccessor()) {
-            authority.activateSuccessor();
+        try (var _ = directory.lockDirectory()) {
+            requireStep(authority.listCertificates().size() > 1, "there is no new CA", "rotate");
+            if (authority.hasInactiveSuccessor()) {
+                authority.activateSuccessor();
+            }
+            listMachinesOfOldAuthorities().forEach(machine -> renewCertificate(machine, validity));
         }
-        listMachinesOfOldAuthorities().forEach(machine -> renewCertificate(machine, validity));
     }
 
     public void revokeOldAuthorities() {
-        requireStep(
-                !authority.hasInactiveSuccessor()
-                        && listMachinesOfOldAuthorities().isEmpty(),
-                "machines have certificates of the old CA",
-                "activate");
-        authority.removePredecessors();
-        directory.updateMachineDirectories();
+        try (var _ = directory.lockDirectory()) {
+            requireStep(
+                    !authority.hasInactiveSuccessor()
+                            && listMachinesOfOldAuthorities().isEmpty(),
+                    "machines have certificates of the old CA",
+                    "activate");
+            authority.removePredecessors();
+            directory.updateMachineDirectories();
+        }
     }
 
     /** Gives the named machines, or all if there are no names, new keys and certificates. Their old ones stay valid. */
     public void renewCertificates(List<String> names, Duration validity) {
-        (names.isEmpty() ? directory.listMachines() : getMachines(names))
-                .forEach(machine -> renewCertificate(machine, validity));
+        try (var _ = directory.lockDirectory()) {
+            (names.isEmpty() ? directory.listMachines() : getMachines(names))
+                    .forEach(machine -> renewCertificate(machine, validity));
+        }
     }
 
     /** Revokes every certificate that the machines have had, and deletes their directories. */
     public void revokeMachines(List<String> names) {
-        List<Machine> machines = getMachines(names);
-        if (hasNextGossipKey()) {
-            SharedFiles.writeLines(nextGossipKeyFile, Stream.empty());
+        try (var _ = directory.lockDirectory()) {
+            List<Machine> machines = getMachines(names);
+            if (hasNextGossipKey()) {
+                SharedFiles.writeLines(nextGossipKeyFile, Stream.empty());
+            }
+            sharedFiles.addRevocations(machines);
+            directory.updateMachineDirectories();
+            names.forEach(name -> PrivateFiles.deleteTree(directory.getMachineDirectory(name)));
         }
-        sharedFiles.addRevocations(machines);
-        directory.updateMachineDirectories();
-        names.forEach(name -> PrivateFiles.deleteTree(directory.getMachineDirectory(name)));
     }
 
     private boolean hasNextGossipKey() {

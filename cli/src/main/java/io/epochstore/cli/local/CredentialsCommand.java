@@ -127,12 +127,17 @@ public final class CredentialsCommand {
             throw new CommandException(
                     ExitCode.USAGE, "the address %s implies no node names; pass --node".formatted(name));
         }
-        Path machineDirectory = new CredentialsDirectory(directory)
-                .issueCertificate(name, memberName != null, patterns, machine.hosts, option.validity);
-        Path outputDirectory = machine.outputDirectory;
-        if (outputDirectory != null) {
-            try (Stream<Path> files = Files.list(machineDirectory)) {
-                files.forEach(file -> PrivateFiles.copyIfChanged(file, outputDirectory.resolve(file.getFileName())));
+        CredentialsDirectory credentials = new CredentialsDirectory(directory);
+        Path machineDirectory;
+        try (var _ = credentials.lockDirectory()) {
+            machineDirectory =
+                    credentials.issueCertificate(name, memberName != null, patterns, machine.hosts, option.validity);
+            Path outputDirectory = machine.outputDirectory;
+            if (outputDirectory != null) {
+                try (Stream<Path> files = Files.list(machineDirectory)) {
+                    files.forEach(
+                            file -> PrivateFiles.copyIfChanged(file, outputDirectory.resolve(file.getFileName())));
+                }
             }
         }
         String message =
@@ -203,8 +208,10 @@ public final class CredentialsCommand {
             }
             default -> {
                 Role role = parseRole(secret);
-                rotation.addToken(role);
-                LocalCluster.refreshAdminToken(credentials);
+                try (var _ = credentials.lockDirectory()) {
+                    rotation.addToken(role);
+                    LocalCluster.refreshAdminToken(credentials);
+                }
                 Path tokenFile = credentials.getTokenFile(role);
                 output.printResult(
                         Map.of("token_file", tokenFile.toString()),

@@ -11,11 +11,13 @@ import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
 import io.epochstore.credentials.CredentialsDirectory;
 import io.epochstore.credentials.Machine;
+import io.epochstore.credentials.NamedTokens;
 import io.epochstore.ledger.raft.storage.StateFile;
 import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.ledger.state.StateMachine;
 import io.epochstore.net.security.Credentials;
+import io.epochstore.net.security.NamedToken;
 import io.epochstore.net.security.Role;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +25,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,6 +90,36 @@ class CredentialsCommandTest {
         }
 
         assertThat(Files.readAllLines(keyFile)).hasSize(1).doesNotContainAnyElementsOf(stolenKeys);
+    }
+
+    /** The commands are processes, and the other changes come from threads of this one. */
+    @Test
+    void concurrentChangesLoseNoRevocation() throws IOException {
+        runCommand("create").assertSuccess();
+        runCommand("issue", "--host=store-1.example.com").assertSuccess();
+        var secrets = new CredentialsDirectory(directory);
+        var tokens = new NamedTokens(secrets);
+        List<String> names =
+                IntStream.range(0, 24).mapToObj(index -> "job-" + index).toList();
+        names.forEach(name -> tokens.createToken(new NamedToken(name, List.of())));
+
+        try (ExecutorService threads = Executors.newCachedThreadPool()) {
+            List<CompletableFuture<Void>> revocations = new ArrayList<>();
+            for (String name : names) {
+                revocations.add(CompletableFuture.runAsync(
+                        names.indexOf(name) < 4
+                                ? () -> Commands.runCli("credentials", "token", "revoke", directory, name)
+                                        .assertSuccess()
+                                : () -> tokens.revokeTokens(List.of(name)),
+                        threads));
+            }
+            revocations.forEach(CompletableFuture::join);
+        }
+
+        assertThat(tokens.listTokens()).isEmpty();
+        assertThat(secrets.getMachineDirectory("store-1.example.com").resolve(Credentials.TOKEN_FILE))
+                .content()
+                .doesNotContain("job-");
     }
 
     @Test
