@@ -50,7 +50,7 @@ public final class LoadOptions {
 
     static long parseSize(String option, String text) {
         try {
-            return Unit.BYTES.parseValue(text);
+            return Unit.BYTES.parseInput(text);
         } catch (IllegalArgumentException e) {
             throw new BenchException("%s: %s", option, String.valueOf(e.getMessage()));
         }

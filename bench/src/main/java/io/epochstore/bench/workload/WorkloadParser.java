@@ -109,6 +109,7 @@ public final class WorkloadParser {
                 fields.hasField("settings") ? fields.getObject("settings").getScalars() : Map.of();
         settings.forEach((key, value) -> {
             try {
+                Setting.parseKey(key).checkSyntax(value);
                 Setting.parseKey(key).checkValue(value);
             } catch (IllegalArgumentException e) {
                 throw new BenchException("%s: %s", fields.getPath("settings"), String.valueOf(e.getMessage()));

@@ -22,7 +22,7 @@ final class VerificationOption {
         @Override
         public String convert(String text) {
             try {
-                return Unit.AGE.formatValue(Unit.AGE.parseValue(text));
+                return Unit.AGE.formatValue(Unit.AGE.parseInput(text));
             } catch (IllegalArgumentException e) {
                 throw new TypeConversionException(e.getMessage());
             }

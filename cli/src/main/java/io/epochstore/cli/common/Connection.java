@@ -4,10 +4,14 @@ import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.common.Tokens;
+import io.epochstore.common.ToolException;
 import io.epochstore.common.TrustedCertificates;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.launcher.ClusterManifest;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +24,8 @@ import picocli.CommandLine.ScopeType;
 
 /** Selects the cluster that a command talks to, and the credentials. A token is never an argument, which any user could read. */
 public final class Connection {
+    private static final int MAX_CA_FILE_BYTES = 1 << 20;
+
     @Mixin
     final DirectoryOption directoryOption = new DirectoryOption();
 
@@ -56,6 +62,11 @@ public final class Connection {
     boolean isHttpAllowed;
 
     private boolean ignoresVariables;
+
+    /** The token's file may be a pipe, which can be read only once. */
+    private @Nullable String cachedToken;
+
+    private @Nullable Path caFileCopy;
 
     /**
      * Where a cluster is, and how to authenticate.
@@ -142,7 +153,7 @@ public final class Connection {
                                 .formatted(url));
             }
         }
-        return new Target(null, adminUrls, nodeEndpoints, readToken(), resolvedCaFile);
+        return new Target(null, adminUrls, nodeEndpoints, readToken(), copyIfPipe(resolvedCaFile));
     }
 
     /** Runs {@code action} with a client of the admin API. */
@@ -157,9 +168,27 @@ public final class Connection {
     }
 
     private String readToken() {
-        return tokenFile != null
-                ? Tokens.readFile(tokenFile)
-                : Tokens.parseToken(findVariable("EPOCHSTORE_TOKEN").orElse(""), "EPOCHSTORE_TOKEN");
+        if (cachedToken == null) {
+            cachedToken = tokenFile != null
+                    ? Tokens.readFile(tokenFile)
+                    : Tokens.parseToken(findVariable("EPOCHSTORE_TOKEN").orElse(""), "EPOCHSTORE_TOKEN");
+        }
+        return cachedToken;
+    }
+
+    /** Each client reads the CA's file, and a pipe can be read only once. */
+    private @Nullable Path copyIfPipe(@Nullable Path file) {
+        if (caFileCopy != null || file == null || !Files.exists(file) || Files.isRegularFile(file)) {
+            return caFileCopy != null ? caFileCopy : file;
+        }
+        try (InputStream input = Files.newInputStream(file)) {
+            Path copy = Files.createTempFile("epochstore-ca-", ".pem");
+            copy.toFile().deleteOnExit();
+            caFileCopy = Files.write(copy, input.readNBytes(MAX_CA_FILE_BYTES));
+            return caFileCopy;
+        } catch (IOException e) {
+            throw new ToolException("cannot read the CA certificate " + file, e);
+        }
     }
 
     private static URI parseUrl(String text) {

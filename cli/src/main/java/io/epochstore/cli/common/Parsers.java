@@ -27,8 +27,8 @@ public final class Parsers {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(
-                        Duration.class, createConverter(text -> Duration.ofNanos(Unit.DURATION.parseValue(text))))
-                .registerConverter(Digest.class, createConverter(text -> Digest.parse(text.strip())))
+                        Duration.class, createConverter(text -> Duration.ofNanos(Unit.DURATION.parseInput(text))))
+                .registerConverter(Digest.class, createConverter(Parsers::parseDigest))
                 .registerConverter(Path.class, createConverter(PathArguments::parsePath))
                 .registerConverter(UUID.class, createConverter(Parsers::parseUuid))
                 .registerConverter(Endpoint.class, createConverter(Endpoint::parse))
@@ -44,6 +44,7 @@ public final class Parsers {
                 throw new IllegalArgumentException("'%s' is not KEY=VALUE".formatted(argument));
             }
             Setting setting = Setting.parseKey(parts[0]);
+            setting.checkSyntax(parts[1]);
             setting.checkValue(parts[1]);
             if (valuesByKey.put(setting.getKey(), parts[1]) != null) {
                 throw new IllegalArgumentException("the setting %s is named twice".formatted(setting.getKey()));
@@ -52,11 +53,16 @@ public final class Parsers {
         return valuesByKey;
     }
 
+    /** Ignores white space, and the byte-order mark that {@code $(cat FILE)} passes on. */
+    public static Digest parseDigest(String text) {
+        return Digest.parse(text.replaceFirst("^\uFEFF", "").strip());
+    }
+
     /** Converts a size such as {@code 4TiB}. */
     public static final class ByteCountConverter implements CommandLine.ITypeConverter<Long> {
         @Override
         public Long convert(String text) throws Exception {
-            return createConverter(Unit.BYTES::parseValue).convert(text);
+            return createConverter(Unit.BYTES::parseInput).convert(text);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.epochstore.cli.data;
 
+import io.epochstore.cli.common.Parsers;
 import io.epochstore.core.Digest;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -23,7 +24,7 @@ final class DigestList {
     /** Parses one digest of the command line. */
     static Digest parseArgument(String argument) {
         try {
-            return Digest.parse(argument.strip());
+            return Parsers.parseDigest(argument);
         } catch (IllegalArgumentException e) {
             throw new IllegalArgumentException("invalid digest '%.80s': %s".formatted(argument, e.getMessage()), e);
         }
@@ -51,6 +52,10 @@ final class DigestList {
                 // sha256sum starts the line of an escaped name with a backslash.
                 String word =
                         line.toString().replaceFirst("^\uFEFF?\\s*\\\\?", "").split("\\s", 2)[0];
+                // UTF-16 has a byte-order mark that is no UTF-8, and a NUL beside each digit.
+                if (word.contains("\uFFFD") || word.matches("\\p{XDigit}")) {
+                    throw new IllegalArgumentException("it has no digest; if the list is UTF-16, save it as UTF-8");
+                }
                 if (!word.isEmpty()) {
                     digests.add(Digest.parse(word));
                 }

@@ -3,9 +3,13 @@ package io.epochstore.cli.common;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,5 +35,20 @@ class ConnectionTest {
 
         connection.caFile = Path.of("ca.pem");
         assertThatThrownBy(connection::resolveTarget).hasMessageContaining("unencrypted");
+    }
+
+    /** Each file is replaced after its first read, as a pipe would be empty then. */
+    @Test
+    void readsTheTokenAndACaThatIsNoRegularFileOnce(@TempDir Path directory) throws IOException {
+        connection.urls = List.of("https://ledger.invalid:7400");
+        connection.tokenFile = Files.writeString(directory.resolve("token"), "first-token");
+        connection.caFile = Files.createSymbolicLink(directory.resolve("ca"), Path.of("/dev/null"));
+        Connection.Target firstTarget = connection.resolveTarget();
+
+        Files.writeString(connection.tokenFile, "");
+        Files.delete(connection.caFile);
+
+        assertThat(connection.resolveTarget()).isEqualTo(firstTarget);
+        assertThat(firstTarget.caFile()).isRegularFile();
     }
 }

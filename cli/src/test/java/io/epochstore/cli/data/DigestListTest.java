@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DigestListTest {
     private static final String HEX = "ab".repeat(32);
@@ -43,5 +45,17 @@ class DigestListTest {
     @Test
     void nulEndsALine() throws IOException {
         assertThat(parseList("%s  a\0%<s  b\0".formatted(HEX))).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-16BE", "x-UTF-16LE-BOM"})
+    void errorNamesUtf16(String charsetName) {
+        assertThatThrownBy(() -> DigestList.readDigests(new ByteArrayInputStream(HEX.getBytes(charsetName))))
+                .hasMessageContaining("UTF-16");
+    }
+
+    @Test
+    void argumentMayStartWithAByteOrderMark() {
+        assertThat(DigestList.parseArgument("\uFEFF" + HEX + "\r")).isEqualTo(Digest.parse(HEX));
     }
 }

@@ -119,6 +119,15 @@ public enum Setting {
         }
     }
 
+    /** Throws an {@link IllegalArgumentException} that names the key, unless {@link Unit#parseInput} accepts {@code text}. */
+    public void checkSyntax(String text) {
+        try {
+            unit.parseInput(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException(getKey() + ": " + e.getMessage(), e);
+        }
+    }
+
     /** Returns the value in the base unit, or throws an {@link IllegalArgumentException} that names the key. */
     long parseValue(String text) {
         try {

@@ -30,7 +30,34 @@ public enum Unit {
         this.example = example;
     }
 
-    /** Returns the value in the base unit, or throws {@link IllegalArgumentException}. */
+    /** As {@link #parseValue}, for what a user has written. It refuses the ambiguous {@code 1M}, and its errors name the units. */
+    public long parseInput(String text) {
+        Matcher matcher = SYNTAX.matcher(text.strip());
+        if (this == COUNT || !matcher.matches()) {
+            return parseValue(text);
+        }
+        String suffixText = matcher.group(2);
+        if (this != BYTES && suffixText.equals("M")) {
+            throw new IllegalArgumentException(
+                    "invalid value '%s': M may mean minutes or months; write %sm for minutes, or days such as 30d"
+                            .formatted(text, matcher.group(1)));
+        }
+        List<String> suffixTexts = listSuffixes().stream()
+                .map(Suffix::text)
+                .filter(name -> !name.isEmpty())
+                .toList();
+        if (!suffixText.isEmpty() && suffixTexts.stream().noneMatch(suffixText::equalsIgnoreCase)) {
+            throw new IllegalArgumentException(
+                    "invalid value '%s': unknown unit '%s', expected a value such as %s, with one of the units %s"
+                            .formatted(text, suffixText, example, String.join(", ", suffixTexts)));
+        }
+        return parseValue(text);
+    }
+
+    /**
+     * Returns the value in the base unit, or throws {@link IllegalArgumentException}. The ledger's log has such texts, so every release
+     * must accept the same ones.
+     */
     public long parseValue(String text) {
         if (this == AGE && text.strip().equalsIgnoreCase(UNLIMITED_TEXT)) {
             return UNLIMITED;

@@ -9,6 +9,7 @@ import io.epochstore.admin.api.OperatorHeader;
 import io.epochstore.admin.api.VersionRequest;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
+import io.epochstore.core.settings.Setting;
 import io.epochstore.core.settings.Unit;
 import io.epochstore.http.HttpException;
 import io.epochstore.http.HttpExchange;
@@ -84,6 +85,7 @@ final class ChangeParser {
                     checkText("key", property.getKey(), MAX_NAME_LENGTH),
                     checkText(property.getKey(), value.asString(), MAX_NAME_LENGTH));
         }
+        values.forEach(ChangeParser::checkSettingSyntax);
         String reason = checkText("reason", exchange.findQueryParameter("reason"), MAX_REASON_LENGTH);
         return new Change.ChangeSettings(values, parseOperator(exchange, null), reason, parseIdempotencyKey(exchange));
     }
@@ -191,9 +193,20 @@ final class ChangeParser {
         return value;
     }
 
+    /** The state machine checks the key and the limits, and accepts more spellings. */
+    private static void checkSettingSyntax(String key, String text) {
+        try {
+            Arrays.stream(Setting.values())
+                    .filter(setting -> setting.getKey().equalsIgnoreCase(key.strip()))
+                    .forEach(setting -> setting.checkSyntax(text));
+        } catch (IllegalArgumentException e) {
+            throw HttpException.createInvalidRequest(String.valueOf(e.getMessage()));
+        }
+    }
+
     private static long parseQuantity(String field, String text, Unit unit) {
         try {
-            return unit.parseValue(checkText(field, text, MAX_NAME_LENGTH));
+            return unit.parseInput(checkText(field, text, MAX_NAME_LENGTH));
         } catch (IllegalArgumentException e) {
             throw HttpException.createInvalidRequest("'%s': %s".formatted(field, e.getMessage()));
         }
