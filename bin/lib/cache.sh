@@ -19,7 +19,7 @@ create_client_cache() {
   mkdir -p "$cache_file.d" &&
     "$JAVA_HOME/bin/java" "@$root_directory/conf/client-jvm.options" "-XX:AOTCacheOutput=$cache_file.d/cache" -cp "$jar" \
       io.epochstore.cli.training.CommandTraining </dev/null &>"$cache_file.d/log" &&
-    rm -f "$cache_prefix"-*.aot && mv "$cache_file.d/cache" "$cache_file" && rm -r "$cache_file.d"
+    sync "$cache_file.d/cache" && rm -f "$cache_prefix"-*.aot && mv "$cache_file.d/cache" "$cache_file" && rm -r "$cache_file.d"
 }
 
 # Adds the client cache to jvm_options, or starts the only attempt to create it for later commands.
@@ -47,18 +47,27 @@ create_server_caches() {
   ((status == 0)) || return
   for kind in ledger server; do
     locate_cache "$kind"
-    rm -f "$cache_prefix"-*.aot && mv "$2/$kind.aot" "$cache_file" || return
+    sync "$2/$kind.aot" && rm -f "$cache_prefix"-*.aot && mv "$2/$kind.aot" "$cache_file" || return
   done
 }
 
-# Creates the servers' caches with the training class $1, unless they exist.
+# Succeeds if a JVM can load both of the servers' caches.
+check_server_caches() {
+  local kind
+  for kind in ledger server; do
+    locate_cache "$kind"
+    [[ -f $cache_file ]] && "$JAVA_HOME/bin/java" "@$root_directory/conf/server-jvm.options" -XX:-AlwaysPreTouch -XX:AOTMode=on \
+      "-XX:AOTCache=$cache_file" -cp "$jar" -version </dev/null &>/dev/null || return
+  done
+}
+
+# Creates the servers' caches with the training class $1, unless they are intact.
 train_servers() {
   local work_directory=$cache_directory/training
-  locate_cache server
   mkdir -p "$cache_directory"
   (
     flock 9
-    [[ -f $cache_file ]] && exit
+    check_server_caches 9>&- && exit
     echo "epochstore: training the servers' ahead-of-time caches" >&2
     rm -rf "$work_directory" && mkdir "$work_directory" || exit
     create_server_caches "$1" "$work_directory" </dev/null &>"$work_directory.log" 9>&-
