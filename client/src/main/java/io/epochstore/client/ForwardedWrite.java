@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class ForwardedWrite extends ClientOperation {
     private static final long SMALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+    /** A small request is given up once its forwarder has answered nothing for this long, and for twice the recent latency. */
+    private static final long MAX_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
     private final WriteTarget target;
     private final Digest digest;
     private final BlobSource source;
@@ -30,6 +33,11 @@ final class ForwardedWrite extends ClientOperation {
     private @Nullable Peer forwarder;
     private long namespaceId;
     private boolean hasSentContent;
+
+    /** Whether {@link #MAX_SILENCE_NANOS} applies to the request that was sent at {@link #sendNanos}. */
+    private boolean isSmallRequestPending;
+
+    private long sendNanos;
 
     private ForwardedWrite(
             OperationContext context, WriteTarget target, BlobSource source, Consumer<PutResult> callback) {
@@ -68,7 +76,18 @@ final class ForwardedWrite extends ClientOperation {
 
     @Override
     void handleTick() {
-        advance();
+        if (isForwarderSilent()) {
+            finish(null);
+        } else {
+            advance();
+        }
+    }
+
+    @Override
+    void handleTickWithoutRetry() {
+        if (isForwarderSilent()) {
+            finish(null);
+        }
     }
 
     /** Once the attempt has begun, the timeouts of its requests end it, or else a queue of uploads that does not move. */
@@ -104,19 +123,41 @@ final class ForwardedWrite extends ClientOperation {
         return route != null ? route.getPartitionEpoch() : 0;
     }
 
+    /** On a slow link, a fallback would add three copies to the queue that the request waits in. */
+    private boolean isForwarderSilent() {
+        long silenceNanos = Math.max(MAX_SILENCE_NANOS, 2 * context.forwardLatencyNanos);
+        return isSmallRequestPending
+                && context.loop.readNanos() - sendNanos >= silenceNanos
+                && !Objects.requireNonNull(forwarder).hasAnsweredWithin(silenceNanos);
+    }
+
     /** The request to a silent member times out on the forwarder before this one does. */
     private void sendWrite(BlobRequest.Write write, long timeoutNanos, Consumer<Response> handler) {
         hasSentContent |= write instanceof PayloadCarrier;
+        Peer peer = Objects.requireNonNull(forwarder);
+        boolean isSmall = timeoutNanos == SMALL_TIMEOUT_NANOS;
+        isSmallRequestPending = isSmall;
+        sendNanos = context.loop.readNanos();
         int memberTimeoutMillis = (int) TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
-        Objects.requireNonNull(forwarder)
-                .sendRequest(
-                        write.getLane(),
-                        new BlobRequest.Forward(memberTimeoutMillis, write),
-                        timeoutNanos + SMALL_TIMEOUT_NANOS / 2,
-                        handler);
+        peer.sendRequest(
+                write.getLane(),
+                new BlobRequest.Forward(memberTimeoutMillis, write),
+                (isSmall ? WriteSequence.REQUEST_TIMEOUT_NANOS : timeoutNanos) + SMALL_TIMEOUT_NANOS / 2,
+                response -> {
+                    isSmallRequestPending = false;
+                    if (isSmall && response instanceof Response.Saved) {
+                        context.forwardLatencyNanos =
+                                Math.max(context.loop.readNanos() - sendNanos, context.forwardLatencyNanos * 7 / 8);
+                    }
+                    handler.accept(response);
+                });
     }
 
     private void finish(@Nullable Response response) {
+        // The answer of a request that was given up.
+        if (isFinished()) {
+            return;
+        }
         markFinished();
         sequence.cancelBufferWait();
         if (response instanceof Response.Saved(long epoch, boolean wasPresent)) {
@@ -151,7 +192,7 @@ final class ForwardedWrite extends ClientOperation {
             var commit = new BlobRequest.Commit(
                     context.router.getEpoch(), namespaceId, digest, uploadId, 0, true, getPartitionEpoch());
             sendWrite(commit, isFirstRequest ? SMALL_TIMEOUT_NANOS : REQUEST_TIMEOUT_NANOS, response -> {
-                if (isFirstRequest && acceptContentNeeded(response)) {
+                if (isFirstRequest && !isFinished() && acceptContentNeeded(response)) {
                     sendNextRequest();
                 } else {
                     finish(response);

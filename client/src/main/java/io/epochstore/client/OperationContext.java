@@ -62,6 +62,9 @@ final class OperationContext {
     /** The sum of all extensions so far. An operation gets those that are added while it runs. */
     long timeoutExtensionNanos;
 
+    /** The decaying maximum of the latencies of small {@link ForwardedWrite}s. */
+    long forwardLatencyNanos;
+
     long cachedReadCount;
     long hedgedReadCount;
     long sharedReadCount;

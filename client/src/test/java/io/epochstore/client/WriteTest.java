@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -75,6 +76,33 @@ class WriteTest {
 
         assertThat(cluster.countRequests(BlobRequest.Commit.class)).isEqualTo(askedCount + 3);
         assertThat(cluster.countRequests(BlobRequest.Put.class)).isEqualTo(askedCount + 3 * 6);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void waitsForASlowForwarderOnlyWhileItAnswersOtherWrites(boolean isAnswering) {
+        ProtocolClient client =
+                cluster.createClient("forwarding", new ClientConfig(cluster.endpoints).withWriteForwarding(true));
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            // As on a slow link, each write waits for those before it.
+            AtomicInteger queueLength = new AtomicInteger(isAnswering ? 0 : 10);
+            cluster.delayResponses(
+                    nodeId,
+                    request -> Duration.ofMillis(
+                            request instanceof BlobRequest.Forward ? 100L * queueLength.incrementAndGet() : 0));
+        }
+        List<PutResult> results = new ArrayList<>();
+
+        cluster.<List<PutResult>>await(callback -> IntStream.range(0, 24)
+                .forEach(seed -> client.put(createContent(seed, 1000), result -> {
+                    results.add(result);
+                    if (results.size() == 24) {
+                        callback.accept(results);
+                    }
+                })));
+
+        assertThat(results).allMatch(PutResult.Saved.class::isInstance);
+        assertThat(cluster.countRequests(BlobRequest.Put.class) == 0).isEqualTo(isAnswering);
     }
 
     @ParameterizedTest

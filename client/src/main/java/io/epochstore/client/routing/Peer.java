@@ -217,7 +217,11 @@ public final class Peer {
 
     /** Whether the node is working, however slowly, as opposed to stopped or unreachable. */
     public boolean hasAnsweredRecently() {
-        return hasAnswered && loop.readNanos() - lastAnswerNanos < RECENT_ANSWER_NANOS;
+        return hasAnsweredWithin(RECENT_ANSWER_NANOS);
+    }
+
+    public boolean hasAnsweredWithin(long durationNanos) {
+        return hasAnswered && loop.readNanos() - lastAnswerNanos < durationNanos;
     }
 
     /** Returns the time since the node's last response of any kind, or a very long one if there was none. */
