@@ -105,6 +105,8 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [python-package](python-package.md) | gRPC batches for small blobs and HTTP for the rest, sent to replicas by a published placement; worker processes for many files | `multiprocessing`; one request for each blob; redirects; generated protobuf code; errors that are an `OSError` |
 | [trees](trees.md) | One `Directory` message for each directory; files are replaced by rename | One `Tree` blob; deleting a directory for a file; a resume journal |
 | [workspaces](workspaces.md) | A restore plans before it writes; the cache gives clones or copies, and verifies each use | Staging all files; hard links; waiting at once for another job |
+| [bulk-commands](bulk-commands.md) | `put`, `get`, `renew` and `mirror` share one window and one rule for retries, and go on after a failure | A count of failures in a row as the sign of an outage |
+| [backup-index](backup-index.md) | A backup lists its digests, and rereads a share of its files | A count for each subdirectory; reading all files |
 | [mirror](mirror.md) | A mirror keeps no state, and syncs each file before it names it | A cursor file; pack files; one `syncfs` at the end, or for each group; fewer concurrent syncs |
 
 ## HTTP, gRPC and build caches

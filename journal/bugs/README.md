@@ -353,14 +353,20 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 ## Command line and configuration
 
 - [admin-command-hangs-in-partial-response](admin-command-hangs-in-partial-response.md)
+- [ambiguous-units-and-encodings](ambiguous-units-and-encodings.md)
 - [backup-replaces-link](backup-replaces-link.md)
+- [backup-succeeds-without-its-disk](backup-succeeds-without-its-disk.md)
 - [backup-to-descriptor-replaces-file](backup-to-descriptor-replaces-file.md)
+- [bad-inode-ends-restore](bad-inode-ends-restore.md)
 - [cli-retry-applies-change-twice](cli-retry-applies-change-twice.md)
 - [command-line-accepts-repeated-setting](command-line-accepts-repeated-setting.md)
 - [copied-cluster-uses-original-directory](copied-cluster-uses-original-directory.md)
+- [damaged-aot-cache-crashes-start](damaged-aot-cache-crashes-start.md)
 - [empty-path-means-current-directory](empty-path-means-current-directory.md)
 - [exit-codes-defeat-restart-rule](exit-codes-defeat-restart-rule.md)
 - [foreign-syntax-becomes-config-value](foreign-syntax-becomes-config-value.md)
+- [full-cache-fails-workspace-update](full-cache-fails-workspace-update.md)
+- [full-quota-expires-mirrored-blobs](full-quota-expires-mirrored-blobs.md)
 - [get-drops-digests-after-carriage-return](get-drops-digests-after-carriage-return.md)
 - [get-drops-digests-after-nul](get-drops-digests-after-nul.md)
 - [get-fails-on-100-mbit-link](get-fails-on-100-mbit-link.md)
@@ -372,16 +378,31 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [json-appended-to-blob](json-appended-to-blob.md)
 - [json-with-value-prints-no-error](json-with-value-prints-no-error.md)
 - [jvm-output-corrupts-get-stdout](jvm-output-corrupts-get-stdout.md)
+- [killed-restore-cannot-resume](killed-restore-cannot-resume.md)
+- [mirror-confirms-damaged-backup](mirror-confirms-damaged-backup.md)
+- [mirror-exceeds-low-rate](mirror-exceeds-low-rate.md)
+- [mirror-fails-on-10-mbit-link](mirror-fails-on-10-mbit-link.md)
+- [mirror-reads-token-file-twice](mirror-reads-token-file-twice.md)
+- [one-bad-root-expires-all-trees](one-bad-root-expires-all-trees.md)
+- [one-uncovered-partition-stops-backup](one-uncovered-partition-stops-backup.md)
 - [parallel-gets-delete-each-others-files](parallel-gets-delete-each-others-files.md)
 - [put-fails-on-100-mbit-link](put-fails-on-100-mbit-link.md)
 - [put-fails-under-overload](put-fails-under-overload.md)
 - [put-json-runs-out-of-memory](put-json-runs-out-of-memory.md)
 - [put-prints-wrong-names](put-prints-wrong-names.md)
 - [put-saves-other-content-than-its-input](put-saves-other-content-than-its-input.md)
+- [put-tree-fails-in-overload](put-tree-fails-in-overload.md)
 - [python-example-omits-identical-files](python-example-omits-identical-files.md)
 - [quoted-value-includes-comment](quoted-value-includes-comment.md)
 - [reload-cannot-stop-last-node](reload-cannot-stop-last-node.md)
+- [restore-deletes-file-with-temporary-name](restore-deletes-file-with-temporary-name.md)
+- [restore-succeeds-without-its-disk](restore-succeeds-without-its-disk.md)
+- [site-restore-revives-purged-blob](site-restore-revives-purged-blob.md)
+- [stalled-job-blocks-workspace-cache](stalled-job-blocks-workspace-cache.md)
+- [tree-deletion-follows-link-to-root](tree-deletion-follows-link-to-root.md)
+- [tree-digest-depends-on-locale](tree-digest-depends-on-locale.md)
 - [tree-link-loses-trailing-slash](tree-link-loses-trailing-slash.md)
+- [workspace-update-runs-out-of-space](workspace-update-runs-out-of-space.md)
 
 ## Dashboard, metrics and health checks
 
@@ -400,9 +421,11 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Credentials
 
+- [concurrent-revocations-keep-token-valid](concurrent-revocations-keep-token-valid.md)
 - [credential-checks-omit-retired-gateways](credential-checks-omit-retired-gateways.md)
 - [expired-certificate-node-stays-up](expired-certificate-node-stays-up.md)
 - [java-client-keeps-removed-ca](java-client-keeps-removed-ca.md)
+- [mirror-is-readable-by-all-users](mirror-is-readable-by-all-users.md)
 - [read-token-cannot-verify-large-blobs](read-token-cannot-verify-large-blobs.md)
 - [read-token-takes-all-polls](read-token-takes-all-polls.md)
 - [rotation-reuses-stolen-gossip-key](rotation-reuses-stolen-gossip-key.md)

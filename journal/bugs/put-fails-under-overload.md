@@ -16,6 +16,6 @@ A write counts as at least 4 KiB, so 256 start at once, and a failed one raises 
 
 **Cost.** An upload whose cluster stops midway fails after about three timeouts instead of one.
 
-**Left.** Downloads and renewals of trees still end at their first failure. Repeating the command resumes them.
+**Later,** [one rule for all bulk commands](../bulk-commands.md) replaced this policy.
 
 **Tests.** `EpochstoreClientTest.treeUploadOutlastsABacklogThatExceedsTheTimeout` and `treeUploadRepeatsAWriteThatIsRefusedForLongerThanTheTimeout` fail without the fix. `treeUploadFailsOnceItMakesNoProgress` checks the end of the retries.

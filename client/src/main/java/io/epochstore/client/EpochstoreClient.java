@@ -2,6 +2,7 @@ package io.epochstore.client;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.runtime.EventLoop;
 import java.io.IOException;
@@ -12,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -84,6 +87,14 @@ public final class EpochstoreClient implements AutoCloseable {
     /** Returns null if the builder named no cluster, and no node has answered yet. */
     public @Nullable UUID findClusterId() {
         return clusterId.get();
+    }
+
+    /** Returns the newest map that this client has fetched, or null if no node has answered yet. It may be outdated. */
+    public @Nullable ClusterMap findNewestMap() {
+        return pool.queryLoops(client -> Optional.ofNullable(client.context.router.findMap())).stream()
+                .flatMap(Optional::stream)
+                .max(Comparator.comparingLong(ClusterMap::epoch))
+                .orElse(null);
     }
 
     public String getNamespaceName() {
@@ -253,6 +264,16 @@ public final class EpochstoreClient implements AutoCloseable {
         return submitOperation(
                 (loop, callback) -> selectClient(loop).listBlobs(afterDigest, Limits.MAX_BATCH_DIGESTS, callback),
                 EpochstoreClient::requirePage);
+    }
+
+    /**
+     * Lists from {@code firstDigest} toward the end of its partition, so that it needs no replica of another one. The page's {@link
+     * ListResult.Page#nextAfterDigest} is never null.
+     */
+    public ListResult.Page listPartition(Digest firstDigest) {
+        return pool.awaitResult(() -> submitOperation(
+                (loop, callback) -> selectClient(loop).listPartition(firstDigest, callback),
+                EpochstoreClient::requirePage));
     }
 
     /** Returns the I/O threads, for a caller such as a load generator that runs its own code on them. */

@@ -4,6 +4,7 @@ import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.net.NettyEventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -88,6 +89,27 @@ final class LoopPool {
             future.completeExceptionally(new OperationFailedException(CLOSED));
         }
         return future;
+    }
+
+    /** Waits for the answer of {@code query} on each loop. */
+    <T> List<T> queryLoops(Function<ProtocolClient, T> query) {
+        List<T> answers = new ArrayList<>();
+        for (ClientThread thread : threads) {
+            answers.add(awaitResult(() -> {
+                CompletableFuture<T> future = new CompletableFuture<>();
+                if (!isClosed) {
+                    thread.<T>startOperation(
+                            (loop, callback) -> callback.accept(query.apply(loop.client())),
+                            future::complete,
+                            future::completeExceptionally);
+                }
+                if (isClosed) {
+                    future.completeExceptionally(new OperationFailedException(CLOSED));
+                }
+                return future;
+            }));
+        }
+        return answers;
     }
 
     /** Runs {@code transfer}, which opens a file and waits for its operations, on a virtual thread. {@link #close} covers all of it. */

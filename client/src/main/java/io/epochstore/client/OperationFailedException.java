@@ -8,7 +8,7 @@ public final class OperationFailedException extends EpochstoreException {
 
     private final ErrorCode code;
 
-    OperationFailedException(Failed failed) {
+    public OperationFailedException(Failed failed) {
         super(failed.code() + ": " + failed.message());
         code = failed.code();
     }

@@ -272,6 +272,14 @@ public final class ProtocolClient {
         }
     }
 
+    /** See {@link EpochstoreClient#listPartition}. */
+    void listPartition(Digest firstDigest, Consumer<ListResult> callback) {
+        if (admitOperation(callback)) {
+            new PartitionListing(context, namespaceName, firstDigest, Limits.MAX_BATCH_DIGESTS, countCall(callback))
+                    .start();
+        }
+    }
+
     /** Whether no call and no third copy is in progress. */
     boolean isIdle() {
         return context.pendingCallCount == 0 && getOperationCount() == 0;

@@ -85,18 +85,28 @@ public final class TemporaryFiles {
         return NAME_PATTERN.matcher(name).matches();
     }
 
-    /** Deletes {@code path} if it is a temporary file that no download uses, and returns whether it is gone. */
+    /** Whether {@code path} is a temporary file that no download uses. */
+    public static boolean isAbandoned(Path path) {
+        return checkAbandoned(path, /* shouldDelete= */ false);
+    }
+
+    /** Deletes {@code path} if it {@link #isAbandoned}, and returns whether it is gone. */
     public static boolean deleteIfAbandoned(Path path) {
+        return checkAbandoned(path, /* shouldDelete= */ true);
+    }
+
+    private static boolean checkAbandoned(Path path, boolean shouldDelete) {
         String name = path.getFileName().toString();
         if (!isTemporaryName(name) || ACTIVE_PATHS_BY_NAME.containsKey(name)) {
             return false;
         }
         try {
             if (!Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)) {
-                return Files.isSymbolicLink(path) && Files.deleteIfExists(path);
+                return Files.isSymbolicLink(path) && (!shouldDelete || Files.deleteIfExists(path));
             }
             try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS)) {
-                return channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) != null && Files.deleteIfExists(path);
+                return channel.tryLock(0, Long.MAX_VALUE, /* shared= */ true) != null
+                        && (!shouldDelete || Files.deleteIfExists(path));
             }
         } catch (IOException | OverlappingFileLockException e) {
             LOG.debug("cannot determine whether {} is in use", path, e);

@@ -120,7 +120,10 @@ public final class GetCommand implements Callable<Integer> {
                     report.accept(change);
                 }
             });
-            result = new TreeClient(client).withProgressListener(display).getTree(digest, outputPath, options);
+            result = new TreeClient(client)
+                    .withProgressListener(display)
+                    .withFailureListener(display::printFailure)
+                    .getTree(digest, outputPath, options);
         }
         TransferProgress totals = result.tree().totals();
         if (output.isJson()) {
@@ -148,7 +151,10 @@ public final class GetCommand implements Callable<Integer> {
     private void getFiles(EpochstoreClient client, List<Digest> digests) {
         TransferProgress totals;
         try (TransferDisplay display = new TransferDisplay()) {
-            totals = new TreeClient(client).withProgressListener(display).getFiles(digests, outputPath);
+            totals = new TreeClient(client)
+                    .withProgressListener(display)
+                    .withFailureListener(display::printFailure)
+                    .getFiles(digests, outputPath);
         }
         if (output.isJson()) {
             output.printResult(

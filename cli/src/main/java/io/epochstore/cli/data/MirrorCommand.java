@@ -12,6 +12,7 @@ import io.epochstore.client.TemporaryFiles;
 import io.epochstore.client.mirror.BlobCollection;
 import io.epochstore.client.mirror.BlobDirectory;
 import io.epochstore.client.mirror.BlobNamespace;
+import io.epochstore.client.mirror.IncompleteMirrorException;
 import io.epochstore.client.mirror.Mirror;
 import io.epochstore.client.mirror.MirrorProgress;
 import io.epochstore.core.runtime.Endpoint;
@@ -59,7 +60,7 @@ public final class MirrorCommand implements Callable<Integer> {
             description = "The content to copy in a second, such as 100MiB. Default: 0, for no limit.")
     long bytesPerSecond;
 
-    @Option(names = "--verify", description = "Also read the blobs that TARGET has, and copy damaged ones again.")
+    @Option(names = "--verify", description = "Read all blobs that TARGET has, and copy damaged ones again.")
     boolean shouldVerify;
 
     @Option(names = "--forward", description = "Send one copy instead of three, which a node of TARGET forwards.")
@@ -119,9 +120,15 @@ public final class MirrorCommand implements Callable<Integer> {
                     ? BlobDirectory.createDirectory(PathArguments.parsePath(targetArgument))
                     : openNamespace(targetClient, targetArgument);
             totals = new Mirror(source, target, shouldVerify, bytesPerSecond, display).copyBlobs();
+        } catch (IncompleteMirrorException e) {
+            totals = e.getTotals();
         }
+        return reportTotals(totals);
+    }
+
+    private int reportTotals(MirrorProgress totals) {
         output.printResult(MirrorDisplay.createDocument(totals), () -> MirrorDisplay.formatTotals(totals));
-        return totals.failedBlobCount() == 0 ? 0 : ExitCode.ERROR.getValue();
+        return totals.failedBlobCount() + totals.otherFailureCount() == 0 ? 0 : ExitCode.ERROR.getValue();
     }
 
     private void checkUsage() {

@@ -30,7 +30,14 @@ final class MirrorDisplay implements Mirror.Listener, AutoCloseable {
                 + (totals.skippedBlobCount() == 0 ? "" : "; skipped " + Formats.formatCount(totals.skippedBlobCount()))
                 + (totals.failedBlobCount() == 0
                         ? ""
-                        : "; FAILED to copy " + Formats.formatCount(totals.failedBlobCount()));
+                        : "; FAILED to copy " + Formats.formatCount(totals.failedBlobCount()))
+                + (totals.otherFailureCount() == 0
+                        ? ""
+                        : "; %s other FAILURES".formatted(Formats.formatCount(totals.otherFailureCount())))
+                + (totals.unreadBlobCount() == 0
+                        ? ""
+                        : "; %s of the present blobs were not read, as --verify would"
+                                .formatted(Formats.formatCount(totals.unreadBlobCount())));
     }
 
     @Override
@@ -48,6 +55,12 @@ final class MirrorDisplay implements Mirror.Listener, AutoCloseable {
     public void reportOmission(ListedBlob blob, boolean isFailure, String cause) {
         bar.clearLine();
         Output.printProgress("%s %s: %s".formatted(isFailure ? "failed" : "skipped", blob.digest(), cause));
+    }
+
+    @Override
+    public void reportMessage(String message, boolean isFailure) {
+        bar.clearLine();
+        Output.printProgress((isFailure ? "failed: " : "note: ") + message);
     }
 
     @Override

@@ -15,10 +15,10 @@ import io.epochstore.client.tree.TreeResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
@@ -110,7 +110,7 @@ public final class PutCommand implements Callable<Integer> {
             sources.forEach(PutCommand::checkJsonName);
         }
         List<SavedFile> reportedFiles = new ArrayList<>();
-        Map<Integer, SavedFile> unreportedFiles = new HashMap<>();
+        Map<Integer, SavedFile> unreportedFiles = new TreeMap<>();
         TransferProgress totals;
         try (EpochstoreClient client = createClient(sources.size());
                 TransferDisplay display = new TransferDisplay()) {
@@ -129,6 +129,12 @@ public final class PutCommand implements Callable<Integer> {
                     }
                 }
             });
+        } finally {
+            // These follow a file that has failed.
+            if (!output.isJson()) {
+                unreportedFiles.forEach((index, saved) -> System.out.writeBytes(ChecksumLine.formatLine(
+                        saved.digest(), sources.get(index).name())));
+            }
         }
         if (output.isJson()) {
             Iterator<FileDocument> documents = IntStream.range(0, sources.size())
@@ -162,6 +168,7 @@ public final class PutCommand implements Callable<Integer> {
         return new TreeClient(client.withNamespace(namespace.name))
                 .withEvidence(shouldVerify ? Evidence.CONTENT : Evidence.INDEX)
                 .withLargeUploadCount(jobCount)
-                .withProgressListener(display);
+                .withProgressListener(display)
+                .withFailureListener(display::printFailure);
     }
 }

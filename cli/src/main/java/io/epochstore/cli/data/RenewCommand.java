@@ -1,5 +1,6 @@
 package io.epochstore.cli.data;
 
+import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Formats;
 import io.epochstore.cli.common.Output;
@@ -44,10 +45,16 @@ public final class RenewCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException {
         List<Digest> digests = DigestList.parseArguments(arguments);
+        // The program that writes the list may have failed, and the blobs would expire after exit code 0.
+        if (digests.isEmpty()) {
+            throw new CommandException(ExitCode.USAGE, "stdin has no digest, so nothing was renewed");
+        }
         RenewalResult result;
         try (EpochstoreClient client =
                 connection.createBuilder(isTree ? Integer.MAX_VALUE : 1).build()) {
-            TreeClient trees = new TreeClient(client.withNamespace(namespace.name));
+            TreeClient trees = new TreeClient(client.withNamespace(namespace.name))
+                    .withFailureListener(
+                            (name, failure) -> Output.printProgress(TransferDisplay.formatFailure(name, failure)));
             result = isTree ? trees.renewTrees(digests) : trees.renewBlobs(digests);
         }
         List<String> missing = result.missing().stream().map(Digest::toString).toList();

@@ -1,9 +1,11 @@
 package io.epochstore.cli.data;
 
 import io.epochstore.cli.common.Formats;
+import io.epochstore.cli.common.Output;
 import io.epochstore.cli.common.ProgressBar;
 import io.epochstore.client.tree.TransferProgress;
 import io.epochstore.client.tree.TreeResult;
+import io.epochstore.common.ErrorMessages;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 
@@ -47,6 +49,16 @@ final class TransferDisplay implements Consumer<TransferProgress>, AutoCloseable
     void printLine(byte[] line) {
         bar.clearLine();
         System.out.writeBytes(line);
+    }
+
+    /** Names a file that the transfer omits. */
+    void printFailure(String name, Exception failure) {
+        bar.clearLine();
+        Output.printProgress(formatFailure(name, failure));
+    }
+
+    static String formatFailure(String name, Exception failure) {
+        return Formats.escapeText("failed %s: %s".formatted(name, ErrorMessages.describeError(failure)));
     }
 
     @Override

@@ -3,9 +3,11 @@ package io.epochstore.cli.data;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.ExitCode;
 import io.epochstore.cli.common.Parsers;
+import io.epochstore.client.tree.LocalFiles;
 import io.epochstore.client.tree.RestoreOptions;
 import io.epochstore.client.tree.TreeChange;
 import io.epochstore.client.tree.TreePath;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,7 +48,7 @@ final class WorkspaceOptions {
     Long cacheBytes;
 
     /** Throws {@link CommandException} for an option that would have no effect, or is probably a mistake. */
-    void checkUsage(boolean isTree, Path outputPath) {
+    void checkUsage(boolean isTree, Path outputPath) throws IOException {
         if (!isTree && (!paths.isEmpty() || shouldDelete || isDryRun || cacheDirectory != null)) {
             throw new CommandException(ExitCode.USAGE, "--path, --delete, --dry-run and --cache need --tree");
         }
@@ -54,7 +56,7 @@ final class WorkspaceOptions {
             throw new CommandException(ExitCode.USAGE, "--cache-size needs --cache DIR");
         }
         // Unset shell variables, as in $A or $A/$B, must not widen a deletion to the whole tree or machine.
-        if (shouldDelete && outputPath.toAbsolutePath().normalize().getParent() == null) {
+        if (shouldDelete && LocalFiles.isRootDirectory(outputPath)) {
             throw new CommandException(
                     ExitCode.USAGE, "--delete is refused for -o %s, the root directory".formatted(outputPath));
         }

@@ -3,6 +3,7 @@ package io.epochstore.client.mirror;
 import io.epochstore.core.Digest;
 import io.epochstore.core.ListedBlob;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the blobs of one run, and reports each change to its listener, one at a time. Thread-safe. */
 final class MirrorTracker {
@@ -17,6 +18,10 @@ final class MirrorTracker {
     private long copiedBytes;
     private long skippedBlobCount;
     private long failedBlobCount;
+    private long unreadBlobCount;
+    private long otherFailureCount;
+    private boolean hasRefusedBlob;
+    private @Nullable String firstOtherFailure;
 
     MirrorTracker(Mirror.Listener listener) {
         this.listener = listener;
@@ -30,7 +35,7 @@ final class MirrorTracker {
 
     /** Digests are uniform and listed in order, so the position estimates the progress without a count in advance. */
     synchronized void advanceTo(Digest digest) {
-        fraction = (double) digest.getPartition(POSITION_BITS) / (1 << POSITION_BITS);
+        fraction = Math.max(fraction, (double) digest.getPartition(POSITION_BITS) / (1 << POSITION_BITS));
         listener.reportProgress(getProgress());
     }
 
@@ -52,8 +57,39 @@ final class MirrorTracker {
         addBytes(-countedBytes);
     }
 
-    synchronized MirrorProgress finishRun() {
+    /** Counts a blob that a full target lacks. There may be millions, so only the first one reports {@code message}. */
+    synchronized void addRefusedBlob(String message) {
+        failedBlobCount++;
+        if (!hasRefusedBlob) {
+            hasRefusedBlob = true;
+            listener.reportMessage(message, true);
+        }
+    }
+
+    synchronized void addUnreadBlobs(int blobCount) {
+        unreadBlobCount += blobCount;
+    }
+
+    /** Reports a failure that concerns no listed blob. */
+    synchronized void addFailure(String message) {
+        otherFailureCount++;
+        firstOtherFailure = firstOtherFailure == null ? message : firstOtherFailure;
+        listener.reportMessage(message, true);
+    }
+
+    synchronized void addNotice(String message) {
+        listener.reportMessage(message, false);
+    }
+
+    synchronized boolean hasFailures() {
+        return failedBlobCount + otherFailureCount > 0;
+    }
+
+    synchronized MirrorProgress finishRun() throws IncompleteMirrorException {
         fraction = 1;
+        if (firstOtherFailure != null) {
+            throw new IncompleteMirrorException(getProgress(), firstOtherFailure);
+        }
         return getProgress();
     }
 
@@ -63,9 +99,11 @@ final class MirrorTracker {
                 listedBlobCount,
                 listedBytes,
                 presentBlobCount,
+                unreadBlobCount,
                 copiedBlobCount,
                 copiedBytes,
                 skippedBlobCount,
-                failedBlobCount);
+                failedBlobCount,
+                otherFailureCount);
     }
 }

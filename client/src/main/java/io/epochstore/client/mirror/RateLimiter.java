@@ -15,6 +15,11 @@ final class RateLimiter {
         this.bytesPerSecond = bytesPerSecond;
     }
 
+    /** Returns the nanoseconds until the reserved bytes have had their time. */
+    synchronized long getDebtNanos() {
+        return bytesPerSecond == 0 ? 0 : Math.max(freeNanos - System.nanoTime(), 0);
+    }
+
     /** Returns the nanoseconds after which {@code byteCount} bytes may move. */
     synchronized long reserveBytes(long byteCount) {
         if (bytesPerSecond == 0 || byteCount <= 0) {

@@ -21,13 +21,13 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads many blobs in parallel, in bounded memory, and sends no content that is saved. Blobs of up to one chunk are read and
- * hashed once, in batches that share an existence check. Failed writes are repeated as {@link RetryPolicy} permits. One thread adds the blobs; callbacks run on any.
+ * hashed once, in batches that share an existence check. Failed writes are repeated as {@link RetryPolicy} permits, and then
+ * go to the {@link FailureTracker}. One thread adds the blobs; callbacks run on any.
  */
 final class BatchUploader implements AutoCloseable {
     private static final int MAX_BATCH_BLOB_COUNT = 256;
@@ -38,46 +38,60 @@ final class BatchUploader implements AutoCloseable {
         byte[] readContent() throws IOException;
     }
 
-    private record Item(ContentReader reader, Consumer<SavedFile> callback) {}
+    private record Item(Path path, ContentReader reader, Consumer<SavedFile> callback) {}
 
-    private record Blob(Digest digest, byte[] content, Consumer<SavedFile> callback) {}
+    private record Blob(Digest digest, byte[] content, Item item) {}
+
+    /** The write of the content that {@code duplicates} share. */
+    private record Write(List<Blob> duplicates, RetryPolicy.Request request) {}
 
     private final EpochstoreClient client;
     private final Evidence evidence;
     private final TaskGroup batchTasks = new TaskGroup(MAX_CONCURRENT_BATCHES);
     private final TaskGroup largeFileTasks;
-    private final UploadWindow window = new UploadWindow();
-    private final RetryPolicy retries = new RetryPolicy();
+    private final RetryPolicy retries;
+    private final FailureTracker failures;
     private final List<Item> batch = new ArrayList<>();
     private long batchBytes;
 
-    /** The failure that ends the upload. Keeps the waiting writes from starting, each of which could take its whole timeout to fail. */
-    private volatile @Nullable RuntimeException finalFailure;
-
-    BatchUploader(EpochstoreClient client, Evidence evidence, int maxLargeFileCount) {
+    BatchUploader(
+            EpochstoreClient client,
+            Evidence evidence,
+            int maxLargeFileCount,
+            BiConsumer<String, Exception> failureListener) {
         this.client = client;
         this.evidence = evidence;
         largeFileTasks = new TaskGroup(maxLargeFileCount);
+        retries = new RetryPolicy(client);
+        failures = new FailureTracker(retries, failureListener);
     }
 
     /** Calls {@code callback} once the file is saved. It is stored as it is when read, whatever {@code expectedSize} is. */
     void addFile(Path file, long expectedSize, Consumer<SavedFile> callback) throws IOException {
         if (expectedSize <= Limits.CHUNK_BYTES) {
-            addItem(new Item(() -> readFile(file), callback), expectedSize);
+            addItem(new Item(file, () -> readFile(file), callback), expectedSize);
         } else {
-            largeFileTasks.submitTask(() -> callback.accept(uploadLargeFile(file)));
+            largeFileTasks.submitTask(() -> failures.runTask(
+                    file, () -> callback.accept(convertResult(retries.runWithRetries(() -> client.put(file))))));
         }
     }
 
-    void addContent(byte[] content) throws IOException {
-        addItem(new Item(() -> content, _ -> {}), content.length);
+    /** Adds the encoding of {@code directory}. */
+    void addContent(Path directory, byte[] content) throws IOException {
+        addItem(new Item(directory, () -> content, _ -> {}), content.length);
     }
 
-    /** Returns once all blobs so far are saved and their callbacks have run, or throws the first failure. */
+    /** Returns once all blobs so far have failed, or are saved and their callbacks have run. Throws a failure that ends the upload. */
     void awaitUploads() throws IOException {
         submitBatch();
         batchTasks.awaitTasks();
         largeFileTasks.awaitTasks();
+    }
+
+    /** As {@link #awaitUploads}, but throws if any blob has failed. */
+    void awaitSuccess() throws IOException {
+        awaitUploads();
+        failures.throwFirstFailure();
     }
 
     @Override
@@ -118,82 +132,63 @@ final class BatchUploader implements AutoCloseable {
     private void uploadBatch(List<Item> items) throws IOException {
         List<Blob> blobs = new ArrayList<>();
         for (Item item : items) {
-            byte[] content = item.reader.readContent();
-            blobs.add(new Blob(Digest.compute(content), content, item.callback));
+            failures.runTask(item.path, () -> {
+                byte[] content = item.reader.readContent();
+                blobs.add(new Blob(Digest.compute(content), content, item));
+            });
         }
-        Set<Digest> savedDigests = findSavedDigests(blobs);
-        Map<Digest, List<Blob>> unsavedBlobs = new LinkedHashMap<>();
+        OperationFailedException spaceRefusal = retries.findSpaceRefusal();
+        Set<Digest> savedDigests = findSavedDigests(blobs, spaceRefusal != null);
+        Map<Digest, Write> writesByDigest = new LinkedHashMap<>();
         for (Blob blob : blobs) {
             if (savedDigests.contains(blob.digest)) {
-                blob.callback.accept(new SavedFile(blob.digest, blob.content.length, true));
+                blob.item.callback.accept(new SavedFile(blob.digest, blob.content.length, true));
+            } else if (spaceRefusal != null) {
+                failures.recordFailure(blob.item.path, spaceRefusal);
             } else {
-                unsavedBlobs
-                        .computeIfAbsent(blob.digest, _ -> new ArrayList<>())
+                writesByDigest
+                        .computeIfAbsent(
+                                blob.digest,
+                                _ -> new Write(new ArrayList<>(), retries.createRequest(blob.content.length)))
+                        .duplicates
                         .add(blob);
             }
         }
-        runWithRetries(() -> {
-            uploadBlobs(unsavedBlobs);
-            return unsavedBlobs;
-        });
-    }
-
-    private SavedFile uploadLargeFile(Path file) throws IOException {
-        PutResult.Saved saved = runWithRetries(() -> client.put(file));
-        retries.recordSuccess();
-        return convertResult(saved);
-    }
-
-    private <T> T runWithRetries(RetryPolicy.Operation<T> operation) throws IOException {
-        try {
-            return retries.runWithRetries(operation);
-        } catch (RuntimeException e) {
-            finalFailure = e;
-            retries.stopRetries();
-            throw e;
+        List<Write> writes = runWrites(List.copyOf(writesByDigest.values()));
+        while (!writes.isEmpty()) {
+            retries.awaitRetryDelay();
+            writes = runWrites(writes);
         }
     }
 
-    /**
-     * Removes the entries that it saves from {@code unsavedBlobs}. After a failure it starts no further write, and throws that failure
-     * once the others have ended.
-     */
-    private void uploadBlobs(Map<Digest, List<Blob>> unsavedBlobs) throws InterruptedIOException {
-        AtomicBoolean hasFailed = new AtomicBoolean();
+    /** Makes one attempt of each write, and returns those to repeat. */
+    private List<Write> runWrites(List<Write> writes) throws IOException {
         List<CompletableFuture<PutResult.Saved>> uploads = new ArrayList<>();
-        for (List<Blob> duplicates : unsavedBlobs.values()) {
-            Blob blob = duplicates.getFirst();
-            window.acquireBytes(blob.content.length);
-            RuntimeException failure = finalFailure;
-            if (failure != null || hasFailed.get()) {
-                window.releaseFailedBytes(blob.content.length);
-                if (failure != null) {
-                    uploads.add(CompletableFuture.failedFuture(failure));
-                }
-                break;
-            }
-            uploads.add(startUpload(blob, hasFailed));
+        for (Write write : writes) {
+            uploads.add(startUpload(write));
         }
-        RuntimeException failure = null;
-        for (CompletableFuture<PutResult.Saved> upload : uploads) {
+        List<Write> repeatedWrites = new ArrayList<>();
+        for (int index = 0; index < writes.size(); index++) {
+            Write write = writes.get(index);
             try {
-                SavedFile saved = awaitUpload(upload);
-                Objects.requireNonNull(unsavedBlobs.remove(saved.digest()))
-                        .forEach(blob -> blob.callback.accept(saved));
+                SavedFile saved = awaitUpload(uploads.get(index));
+                write.duplicates.forEach(blob -> blob.item.callback.accept(saved));
             } catch (OperationFailedException e) {
-                if (!RetryPolicy.isTransient(e)) {
-                    throw e;
+                if (write.request.shouldRetry()) {
+                    repeatedWrites.add(write);
+                    continue;
                 }
-                failure = Objects.requireNonNullElse(failure, e);
+                for (Blob blob : write.duplicates) {
+                    failures.recordFailure(blob.item.path, e);
+                }
             }
         }
-        if (failure != null) {
-            throw failure;
-        }
+        return repeatedWrites;
     }
 
-    /** The caller has acquired the bytes of {@code blob} from the window. */
-    private CompletableFuture<PutResult.Saved> startUpload(Blob blob, AtomicBoolean hasFailed) {
+    private CompletableFuture<PutResult.Saved> startUpload(Write write) throws InterruptedIOException {
+        Blob blob = write.duplicates.getFirst();
+        write.request.startAttempt();
         CompletableFuture<PutResult.Saved> upload;
         try {
             upload = client.putAsync(blob.digest, blob.content);
@@ -202,31 +197,37 @@ final class BatchUploader implements AutoCloseable {
         }
         return upload.whenComplete((saved, error) -> {
             if (error == null) {
-                retries.recordSuccess();
-                window.releaseBytes(blob.content.length, !saved.wasAlreadySaved());
+                write.request.recordSuccess(saved);
             } else {
-                hasFailed.set(true);
-                window.releaseFailedBytes(blob.content.length);
+                write.request.recordFailure(unwrapError(error));
             }
         });
     }
 
-    /** Checks only inline blobs, since the write of a larger one sends its digest first anyway. */
-    private Set<Digest> findSavedDigests(List<Blob> blobs) throws IOException {
+    /** Unless the namespace {@code isFull}, checks only inline blobs, since the write of a larger one sends its digest first anyway. */
+    private Set<Digest> findSavedDigests(List<Blob> blobs, boolean isFull) throws IOException {
         Set<Digest> digests = new HashSet<>();
         blobs.stream()
-                .filter(blob -> blob.content.length <= Limits.MAX_INLINE_BYTES)
+                .filter(blob -> isFull || blob.content.length <= Limits.MAX_INLINE_BYTES)
                 .forEach(blob -> digests.add(blob.digest));
         // For one blob, the check would cost the round trip that it can save.
-        if (digests.size() <= 1) {
+        if (digests.size() <= (isFull ? 0 : 1)) {
             return Set.of();
         }
-        ExistenceResult.Checked checked = runWithRetries(() -> client.findMissing(List.copyOf(digests), evidence));
-        if (checked.undecided().size() < digests.size()) {
-            retries.recordSuccess();
+        retries.checkNoOutage();
+        try {
+            // The write of an undecided blob takes the place of a repeated check.
+            ExistenceResult.Checked checked = isFull
+                    ? retries.findMissing(List.copyOf(digests), evidence)
+                    : retries.checkOnce(List.copyOf(digests), evidence);
+            checked.missing().forEach(digests::remove);
+            return digests;
+        } catch (OperationFailedException e) {
+            if (!RetryPolicy.isTransient(e)) {
+                throw e;
+            }
+            return Set.of();
         }
-        checked.missing().forEach(digests::remove);
-        return digests;
     }
 
     private static SavedFile awaitUpload(CompletableFuture<PutResult.Saved> upload) {
@@ -235,6 +236,10 @@ final class BatchUploader implements AutoCloseable {
         } catch (CompletionException e) {
             throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
+    }
+
+    private static Throwable unwrapError(Throwable error) {
+        return error instanceof CompletionException ? Objects.requireNonNullElse(error.getCause(), error) : error;
     }
 
     private static SavedFile convertResult(PutResult.Saved saved) {

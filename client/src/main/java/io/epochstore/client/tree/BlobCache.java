@@ -13,6 +13,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -45,12 +47,18 @@ final class BlobCache implements AutoCloseable {
         void readBlob(FileChannel channel) throws IOException;
     }
 
+    /** The size of another job's download, and since when it has had it. */
+    private record Observation(long partialBytes, long startNanos) {}
+
     private final CacheLocks locks;
     private final CacheSpace space;
     private final AtomicBoolean hasWarned = new AtomicBoolean();
 
+    /** Of the blobs that were found locked. All files share them, so that stalled jobs cost one timeout together. */
+    private final Map<Digest, Observation> observations = new ConcurrentHashMap<>();
+
     /** Creates the directory if needed, and evicts what exceeds the bound. */
-    BlobCache(RestoreOptions.Cache options) throws IOException {
+    private BlobCache(RestoreOptions.Cache options) throws IOException {
         Path directory = Files.createDirectories(resolveBlobDirectory(options));
         locks = CacheLocks.openLocks(directory.resolve("lock"));
         space = new CacheSpace(directory, options.maxBytes(), locks);
@@ -59,6 +67,18 @@ final class BlobCache implements AutoCloseable {
         } catch (IOException e) {
             locks.close();
             throw e;
+        }
+    }
+
+    /** Returns null, with a warning, if the cache cannot be used, as on a full disk. */
+    static @Nullable BlobCache openCache(RestoreOptions.Cache options) throws InterruptedIOException {
+        try {
+            return new BlobCache(options);
+        } catch (InterruptedIOException e) {
+            throw e;
+        } catch (IOException e) {
+            LOG.warn("downloading without the cache {}, which cannot be opened: {}", options.directory(), e.toString());
+            return null;
         }
     }
 
@@ -84,7 +104,7 @@ final class BlobCache implements AutoCloseable {
         try {
             channel = openVerifiedBlob(digest, size);
             if (channel == null) {
-                try (FileLock lock = shouldWait ? awaitLock(digest, size) : locks.tryLockBlob(digest)) {
+                try (FileLock lock = shouldWait ? awaitLock(digest, size) : tryLock(digest, size)) {
                     if (lock == null) {
                         return shouldWait ? Outcome.UNCACHED : Outcome.BUSY;
                     }
@@ -162,22 +182,30 @@ final class BlobCache implements AutoCloseable {
 
     /** Returns null once the holder's download has stalled. */
     private @Nullable FileLock awaitLock(Digest digest, long size) throws IOException {
-        long partialBytes = -1;
-        long progressNanos = 0;
         for (long pollNanos = MIN_POLL_NANOS; ; pollNanos = Math.min(2 * pollNanos, MAX_POLL_NANOS)) {
-            FileLock lock = locks.tryLockBlob(digest);
-            if (lock != null) {
+            FileLock lock = tryLock(digest, size);
+            Observation observation = observations.get(digest);
+            if (lock != null
+                    || (observation != null && System.nanoTime() - observation.startNanos > STALL_TIMEOUT_NANOS)) {
                 return lock;
-            }
-            long currentBytes = space.getPartialPath(digest, size).toFile().length();
-            if (currentBytes != partialBytes) {
-                partialBytes = currentBytes;
-                progressNanos = System.nanoTime();
-            } else if (System.nanoTime() - progressNanos > STALL_TIMEOUT_NANOS) {
-                return null;
             }
             TaskGroup.sleepNanos(pollNanos);
         }
+    }
+
+    /** Returns null, and observes the holder's download, if the blob is locked. */
+    private @Nullable FileLock tryLock(Digest digest, long size) throws IOException {
+        FileLock lock = locks.tryLockBlob(digest);
+        if (lock != null) {
+            observations.remove(digest);
+            return lock;
+        }
+        long partialBytes = space.getPartialPath(digest, size).toFile().length();
+        observations.merge(
+                digest,
+                new Observation(partialBytes, System.nanoTime()),
+                (earlier, current) -> earlier.partialBytes == partialBytes ? earlier : current);
+        return null;
     }
 
     /** Eviction goes by the access time, which a mount option may keep a read from setting. */

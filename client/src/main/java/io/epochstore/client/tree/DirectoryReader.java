@@ -11,9 +11,18 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads single directories of stored trees, through {@code cache} if there is one. Thread-safe. */
-record DirectoryReader(EpochstoreClient client, @Nullable BlobCache cache) {
-    DirectoryId findRoot(Digest digest) {
-        return digest.equals(Digest.EMPTY_BLOB) ? DirectoryId.EMPTY : new DirectoryId(digest, client.getSize(digest));
+record DirectoryReader(
+        EpochstoreClient client,
+        RetryPolicy retries,
+        @Nullable BlobCache cache) {
+    DirectoryReader(EpochstoreClient client) {
+        this(client, new RetryPolicy(client), null);
+    }
+
+    DirectoryId findRoot(Digest digest) throws IOException {
+        return digest.equals(Digest.EMPTY_BLOB)
+                ? DirectoryId.EMPTY
+                : new DirectoryId(digest, retries.runWithRetries(() -> client.getSize(digest)));
     }
 
     /** Returns the entry at {@code path}, without following links, or throws {@link PathNotFoundException}. The root has an empty name. */
@@ -68,10 +77,11 @@ record DirectoryReader(EpochstoreClient client, @Nullable BlobCache cache) {
         return DirectoryCodec.decodeDirectory(id.digest(), content == null ? downloadContent(id) : content, limitCheck);
     }
 
-    private byte[] downloadContent(DirectoryId id) {
+    private byte[] downloadContent(DirectoryId id) throws IOException {
         // One more byte shows that the blob is longer than its parent says.
-        byte[] content =
-                id.digest().equals(Digest.EMPTY_BLOB) ? new byte[0] : client.getRange(id.digest(), 0, id.size() + 1);
+        byte[] content = id.digest().equals(Digest.EMPTY_BLOB)
+                ? new byte[0]
+                : retries.runTransfer(id.size(), () -> client.getRange(id.digest(), 0, id.size() + 1));
         id.checkSize(content.length);
         return content;
     }

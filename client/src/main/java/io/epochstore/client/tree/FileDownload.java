@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FileDownload {
     private final EpochstoreClient client;
+    private final RetryPolicy retries;
     private final TreeEntry.File file;
     private final Path path;
     private final LongConsumer byteListener;
@@ -30,7 +31,9 @@ public final class FileDownload {
      * @param path names the file in errors
      * @param byteListener receives the growth of the content after each write, which is negative after a restart. It may block
      */
-    public FileDownload(EpochstoreClient client, TreeEntry.File file, Path path, LongConsumer byteListener) {
+    public FileDownload(
+            EpochstoreClient client, RetryPolicy retries, TreeEntry.File file, Path path, LongConsumer byteListener) {
+        this.retries = retries;
         this.client = client;
         this.file = file;
         this.path = path;
@@ -39,13 +42,17 @@ public final class FileDownload {
 
     /** Returns once {@code channel} has the verified content. May be repeated, with another channel. */
     public void downloadContent(FileChannel channel) throws IOException {
-        if (file.isEmptyBlob()) {
-            return;
+        if (!file.isEmptyBlob()) {
+            checkSize(retries.runTransfer(file.size(), () -> attemptDownload(channel)));
         }
+    }
+
+    /** Each attempt writes from offset 0. Returns the blob's size. */
+    private long attemptDownload(FileChannel channel) throws IOException {
         writeError = null;
         BlobOutput output = BlobOutput.fromChannel(channel);
         try {
-            checkSize(client.get(file.digest(), (offset, content) -> {
+            return client.get(file.digest(), (offset, content) -> {
                 long endOffset = offset + content.getLength();
                 if (file.size() != TreeEntry.File.UNKNOWN_SIZE && endOffset > file.size()) {
                     isTooLong = true;
@@ -59,7 +66,7 @@ public final class FileDownload {
                 }
                 byteListener.accept(endOffset - reportedBytes);
                 reportedBytes = endOffset;
-            }));
+            });
         } catch (BlobNotFoundException e) {
             throw new BlobNotFoundException(file.digest(), path);
         } catch (OperationFailedException e) {
@@ -72,10 +79,10 @@ public final class FileDownload {
     }
 
     /** Throws as {@link #downloadContent} would if the blob is absent or has another size. It reads no content. */
-    void checkBlob() {
+    void checkBlob() throws IOException {
         try {
             if (!file.isEmptyBlob()) {
-                checkSize(client.getSize(file.digest()));
+                checkSize(retries.runWithRetries(() -> client.getSize(file.digest())));
             }
         } catch (BlobNotFoundException e) {
             throw new BlobNotFoundException(file.digest(), path);

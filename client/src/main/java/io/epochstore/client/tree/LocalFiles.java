@@ -25,9 +25,18 @@ public final class LocalFiles {
     static Path resolveRealPath(Path path) throws IOException {
         Path absolutePath = path.toAbsolutePath();
         Path parent = absolutePath.getParent();
-        return parent == null || Files.exists(absolutePath)
-                ? absolutePath.toRealPath()
-                : resolveRealPath(parent).resolve(absolutePath.getFileName()).normalize();
+        if (parent == null || Files.exists(absolutePath)) {
+            return absolutePath.toRealPath();
+        }
+        // After `absent/..`, a component may exist again, and be a link.
+        Path child = resolveRealPath(parent).resolve(absolutePath.getFileName()).normalize();
+        return Files.exists(child) ? child.toRealPath() : child;
+    }
+
+    /** Whether {@code path} leads to {@code /}, also through links or a bind mount. */
+    public static boolean isRootDirectory(Path path) throws IOException {
+        Path realPath = resolveRealPath(path);
+        return Files.exists(realPath) && Files.isSameFile(realPath, realPath.getRoot());
     }
 
     /** Returns a mutable set. */

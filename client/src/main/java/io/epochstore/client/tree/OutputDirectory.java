@@ -67,9 +67,11 @@ final class OutputDirectory {
 
     static Path resolveName(Path directory, String name) throws IOException {
         try {
+            PathEncoding.checkUtf8(name);
             return directory.resolve(name);
         } catch (InvalidPathException e) {
-            throw new FileSystemException(directory + "/" + name, null, "the locale cannot encode this name");
+            throw new FileSystemException(
+                    directory + "/" + name, null, "the locale cannot encode this name; use a UTF-8 locale");
         }
     }
 
@@ -138,13 +140,8 @@ final class OutputDirectory {
         return wasEmpty ? null : LocalFiles.findAttributes(child);
     }
 
-    /** Deletes the temporary files that a killed restore has left. */
     private static OutputDirectory openExisting(Path path) throws IOException {
-        boolean isEmpty = true;
-        for (Path name : LocalFiles.listNames(path)) {
-            isEmpty &= TemporaryFiles.deleteIfAbandoned(path.resolve(name));
-        }
-        return new OutputDirectory(path, isEmpty);
+        return new OutputDirectory(path, LocalFiles.listNames(path).isEmpty());
     }
 
     /** The replacement of a private file must not become readable by others. The umask applies afterwards. */

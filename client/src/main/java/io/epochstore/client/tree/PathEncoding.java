@@ -3,6 +3,7 @@ package io.epochstore.client.tree;
 import java.net.URLDecoder;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.Arrays;
 
@@ -16,6 +17,14 @@ public final class PathEncoding {
     public static boolean isDecodable(Path path) {
         String text = path.toString();
         return !text.contains("\uFFFD") || Arrays.equals(getBytes(path), text.getBytes(CHARSET));
+    }
+
+    /** A tree's names are UTF-8 on disk too. Throws {@link InvalidPathException} if the locale would give {@code name} other bytes. */
+    static void checkUtf8(String name) {
+        if (!CHARSET.equals(StandardCharsets.UTF_8)
+                && !StandardCharsets.US_ASCII.newEncoder().canEncode(name)) {
+            throw new InvalidPathException(name, "a name beyond ASCII needs a UTF-8 locale, not " + CHARSET);
+        }
     }
 
     public static byte[] getBytes(Path path) {

@@ -4,6 +4,7 @@ import io.epochstore.client.BlobNotFoundException;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.Evidence;
 import io.epochstore.client.ExistenceResult;
+import io.epochstore.client.OperationFailedException;
 import io.epochstore.client.tree.TreeEntry.DirectoryId;
 import io.epochstore.core.Digest;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 
 /**
  * Renews blobs and whole trees in the client's namespace, by existence checks. It reads each distinct directory once, however many roots
@@ -30,9 +32,10 @@ final class Renewal implements AutoCloseable {
     /** The directories that are decoded at once have this many bytes, unless one is larger. */
     private static final int MAX_ROUND_BYTES = 16 << 20;
 
-    private static final int MAX_CHECK_COUNT = 3;
+    /** Not that of the reads, so that no series of unreadable directories keeps the others from being renewed. */
+    private final RetryPolicy checkRetries;
 
-    private final EpochstoreClient client;
+    private final BiConsumer<String, Exception> failureListener;
     private final DirectoryReader reader;
     private final TaskGroup checks = new TaskGroup(MAX_CONCURRENT_CHECKS);
     private final Set<Digest> batch = new HashSet<>();
@@ -40,9 +43,10 @@ final class Renewal implements AutoCloseable {
     private final Set<Digest> undecidedDigests = new ConcurrentSkipListSet<>();
     private final LongAdder checkedBlobCount = new LongAdder();
 
-    Renewal(EpochstoreClient client) {
-        this.client = client;
-        reader = new DirectoryReader(client, null);
+    Renewal(EpochstoreClient client, BiConsumer<String, Exception> failureListener) {
+        this.failureListener = failureListener;
+        checkRetries = new RetryPolicy(client);
+        reader = new DirectoryReader(client);
     }
 
     /** The empty blob is always present. */
@@ -57,7 +61,7 @@ final class Renewal implements AutoCloseable {
         Queue<List<TreeEntry>> listings = new ConcurrentLinkedQueue<>();
         try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS)) {
             for (Digest digest : rootDigests) {
-                reads.submitTask(() -> recordIfAbsent(digest, () -> knownIds.add(reader.findRoot(digest))));
+                reads.submitTask(() -> recordIfUnread(digest, () -> knownIds.add(reader.findRoot(digest))));
             }
             reads.awaitTasks();
             List<DirectoryId> pendingIds = new ArrayList<>(knownIds);
@@ -66,7 +70,7 @@ final class Renewal implements AutoCloseable {
                     DirectoryId id = pendingIds.removeLast();
                     roundBytes += id.size();
                     addBlob(id.digest());
-                    reads.submitTask(() -> recordIfAbsent(id.digest(), () -> listings.add(reader.readDirectory(id))));
+                    reads.submitTask(() -> recordIfUnread(id.digest(), () -> listings.add(reader.readDirectory(id))));
                 }
                 reads.awaitTasks();
                 for (List<TreeEntry> entries; (entries = listings.poll()) != null; ) {
@@ -90,15 +94,26 @@ final class Renewal implements AutoCloseable {
 
     @Override
     public void close() {
+        checkRetries.stopRetries();
         checks.close();
     }
 
     /** A directory that was not read counts as missing even if its check finds it, since its entries were not renewed. */
-    private void recordIfAbsent(Digest digest, TaskGroup.Task read) throws IOException {
+    private void recordIfUnread(Digest digest, TaskGroup.Task read) throws IOException {
         try {
             read.run();
         } catch (BlobNotFoundException e) {
             missingDigests.add(digest);
+        } catch (InvalidTreeException | OperationFailedException e) {
+            if (RetryPolicy.isTransient(e)) {
+                undecidedDigests.add(digest);
+            } else if (reader.retries().isFatal(e)) {
+                throw e;
+            }
+            missingDigests.add(digest);
+            synchronized (this) {
+                failureListener.accept(digest.toString(), e);
+            }
         }
     }
 
@@ -108,17 +123,10 @@ final class Renewal implements AutoCloseable {
         checks.submitTask(() -> checkBatch(digests));
     }
 
-    private void checkBatch(List<Digest> digests) {
-        List<Digest> remainingDigests = digests;
-        for (int checkCount = 0; checkCount < MAX_CHECK_COUNT && !remainingDigests.isEmpty(); checkCount++) {
-            ExistenceResult.Checked result = client.findMissing(remainingDigests, Evidence.INDEX);
-            remainingDigests = result.undecided();
-            Set<Digest> absentDigests = new HashSet<>(result.missing());
-            remainingDigests.forEach(absentDigests::remove);
-            missingDigests.addAll(absentDigests);
-        }
-        missingDigests.addAll(remainingDigests);
-        undecidedDigests.addAll(remainingDigests);
+    private void checkBatch(List<Digest> digests) throws IOException {
+        ExistenceResult.Checked result = checkRetries.findMissing(digests, Evidence.INDEX);
+        missingDigests.addAll(result.missing());
+        undecidedDigests.addAll(result.undecided());
         checkedBlobCount.add(digests.size());
     }
 }

@@ -49,8 +49,12 @@ final class RestorePlan {
     /** A local entry to delete. Its name is a path, since it may be no valid text. */
     record Deletion(Path name, boolean isDirectory) {}
 
-    /** The changes of one directory. */
-    record DirectoryPlan(boolean exists, List<Deletion> deletions, List<Step> steps) {}
+    /**
+     * The changes of one directory.
+     *
+     * @param temporaryNames the local entries that a running or killed restore has created, and that are not the tree's own
+     */
+    record DirectoryPlan(boolean exists, List<Deletion> deletions, List<Path> temporaryNames, List<Step> steps) {}
 
     /** Receives a file that the restore has to write. */
     interface FileVisitor {
@@ -58,27 +62,37 @@ final class RestorePlan {
     }
 
     private final Function<DirectoryId, List<TreeEntry>> listings;
+    private final Set<String> unselectedNames;
     private final boolean shouldDelete;
     private final ProgressTracker progress;
     private final Path rootPath;
     private final DirectoryPlan root;
     private final List<FileSystemException> conflicts = new ArrayList<>();
     private long conflictCount;
-    private long growthBytes;
     private boolean isUpdate;
 
-    /** Counts the correct files in {@code progress}. Links in {@code outputDirectory} are followed, since the user has named it. */
+    /**
+     * Counts the correct files in {@code progress}. Links in {@code outputDirectory} are followed, since the user has named it.
+     *
+     * @param unselectedNames the tree's names that {@code listings} omits, and that are not to be taken for temporary files
+     */
     RestorePlan(
             Function<DirectoryId, List<TreeEntry>> listings,
+            Set<String> unselectedNames,
             DirectoryId rootId,
             Path outputDirectory,
             RestoreOptions options,
             ProgressTracker progress)
             throws IOException {
         this.listings = listings;
+        this.unselectedNames = unselectedNames;
         this.progress = progress;
         shouldDelete = options.shouldDelete();
         rootPath = LocalFiles.resolveRealPath(outputDirectory);
+        if (shouldDelete && LocalFiles.isRootDirectory(rootPath)) {
+            throw new IllegalArgumentException(
+                    "deletion is refused for %s, the root directory".formatted(outputDirectory));
+        }
         try (TaskGroup hashes = new TaskGroup(MAX_CONCURRENT_HASHES)) {
             root = planDirectory(
                     rootId, PathSelection.fromPaths(options.paths()), rootPath, Files.exists(rootPath), hashes);
@@ -101,11 +115,6 @@ final class RestorePlan {
         return isUpdate;
     }
 
-    /** Returns the size of the files to write, minus that of the files that they replace or that are deleted. */
-    long getGrowthBytes() {
-        return growthBytes;
-    }
-
     void reportChanges(Consumer<TreeChange> listener) {
         reportChanges(root, "", listener);
     }
@@ -116,7 +125,7 @@ final class RestorePlan {
 
     private DirectoryPlan planDirectory(
             DirectoryId id, PathSelection selection, Path path, boolean exists, TaskGroup hashes) throws IOException {
-        DirectoryPlan plan = new DirectoryPlan(exists, new ArrayList<>(), new ArrayList<>());
+        DirectoryPlan plan = new DirectoryPlan(exists, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
         Set<Path> unmatchedNames = exists ? LocalFiles.listNames(path) : Set.of();
         boolean isEmpty = unmatchedNames.isEmpty();
         boolean isPruned = shouldDelete && selection.isWhole();
@@ -136,6 +145,10 @@ final class RestorePlan {
                         directory.id(), selection.getChild(entry.name()), child, step.action == null, hashes);
             }
         }
+        unmatchedNames.stream()
+                .filter(name -> TemporaryFiles.isTemporaryName(name.toString())
+                        && (selection.isWhole() || !unselectedNames.contains(name.toString())))
+                .forEach(plan.temporaryNames::add);
         if (isPruned) {
             for (Path name : unmatchedNames.stream().sorted().toList()) {
                 if (!TemporaryFiles.isTemporaryName(name.toString())) {
@@ -151,8 +164,6 @@ final class RestorePlan {
             throws IOException {
         if (step.entry instanceof TreeEntry.Link link) {
             SymbolicLinks.checkTarget(path, link.target());
-        } else if (step.entry instanceof TreeEntry.File file) {
-            growthBytes += Math.max(file.size(), 0);
         }
         if (attributes == null) {
             return;
@@ -166,7 +177,6 @@ final class RestorePlan {
             }
             return;
         }
-        growthBytes -= attributes.isRegularFile() ? attributes.size() : 0;
         step.action = Action.REPLACE;
         switch (step.entry) {
             case TreeEntry.Directory _ -> step.action = attributes.isDirectory() ? null : Action.REPLACE;
@@ -202,7 +212,6 @@ final class RestorePlan {
         BasicFileAttributes attributes =
                 Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
         if (!attributes.isDirectory()) {
-            growthBytes -= attributes.size();
             return false;
         }
         Set<Path> names = LocalFiles.listNames(path);

@@ -94,6 +94,7 @@ record SourceDirectory(
 
     /** A file name is any bytes, but the format needs Unicode. Decoding replaces what is not valid. */
     private static void checkDecoding(Path path) {
+        PathEncoding.checkUtf8(path.toString());
         if (!PathEncoding.isDecodable(path)) {
             throw new InvalidPathException(path.toString(), "the name is not valid UTF-8");
         }

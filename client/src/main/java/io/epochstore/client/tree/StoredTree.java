@@ -1,13 +1,16 @@
 package io.epochstore.client.tree;
 
+import io.epochstore.client.TemporaryFiles;
 import io.epochstore.client.tree.TreeEntry.DirectoryId;
 import io.epochstore.core.Digest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
@@ -19,6 +22,7 @@ final class StoredTree {
     private final DirectoryReader reader;
     private final TreeLimits limits = new TreeLimits();
     private final Map<DirectoryId, List<TreeEntry>> entriesById = new ConcurrentHashMap<>();
+    private final Set<String> unselectedNames = new HashSet<>();
     private long fileCount;
     private long fileBytes;
 
@@ -59,6 +63,11 @@ final class StoredTree {
         }
     }
 
+    /** Returns the names that have the form of a temporary file's, in the directories that {@link #selectPaths} has pruned. */
+    Set<String> getUnselectedNames() {
+        return unselectedNames;
+    }
+
     long getFileCount() {
         return fileCount;
     }
@@ -95,6 +104,10 @@ final class StoredTree {
                     Stream.concat(parentNames.stream(), Stream.of(name)).toList());
             if (allEntries == null) {
                 allEntries = reader.listChildren(parent, path);
+                allEntries.stream()
+                        .map(TreeEntry::name)
+                        .filter(TemporaryFiles::isTemporaryName)
+                        .forEach(unselectedNames::add);
             }
             TreeEntry child = DirectoryReader.findChild(allEntries, name, path);
             PathSelection childSelection = selection.getChild(name);

@@ -43,6 +43,7 @@ final class SymbolicLinks {
 
     private static boolean isPreservedByPath(Path link, String target) throws IOException {
         try {
+            PathEncoding.checkUtf8(target);
             return link.getFileSystem().getPath(target).toString().equals(target);
         } catch (InvalidPathException e) {
             throw new FileSystemException(link.toString(), target, "the locale cannot encode the link's target");

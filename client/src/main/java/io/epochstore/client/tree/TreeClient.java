@@ -14,6 +14,7 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -22,9 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores and restores directory trees and sets of files, on a POSIX file system. Immutable and thread-safe.
  *
- * <p>A call blocks, stops at the first error, and throws as {@link EpochstoreClient} does, or {@link InvalidTreeException} or {@link
- * PathNotFoundException}.
- * Repeating it resumes the transfer, since it skips every file that is complete.
+ * <p>A call blocks, and throws as {@link EpochstoreClient} does, or {@link InvalidTreeException} or {@link PathNotFoundException}. A transfer goes
+ * on after a file that fails, and throws the first such failure at its end. Repeating it resumes, since it skips every file that is complete.
  */
 public final class TreeClient {
     public static final int DEFAULT_LARGE_UPLOAD_COUNT = 16;
@@ -33,17 +33,20 @@ public final class TreeClient {
     private final Evidence evidence;
     private final int largeUploadCount;
     private final Consumer<TransferProgress> progressListener;
+    private final BiConsumer<String, Exception> failureListener;
 
     /** The caller closes {@code client}. */
     public TreeClient(EpochstoreClient client) {
-        this(client, Evidence.CONTENT, DEFAULT_LARGE_UPLOAD_COUNT, _ -> {});
+        this(client, Evidence.CONTENT, DEFAULT_LARGE_UPLOAD_COUNT, _ -> {}, (_, _) -> {});
     }
 
     private TreeClient(
             EpochstoreClient client,
             Evidence evidence,
             int largeUploadCount,
-            Consumer<TransferProgress> progressListener) {
+            Consumer<TransferProgress> progressListener,
+            BiConsumer<String, Exception> failureListener) {
+        this.failureListener = failureListener;
         this.client = client;
         this.evidence = evidence;
         this.largeUploadCount = largeUploadCount;
@@ -52,7 +55,7 @@ public final class TreeClient {
 
     /** Returns a client that skips the upload of a small file on this evidence. The default is {@link Evidence#CONTENT}. */
     public TreeClient withEvidence(Evidence newEvidence) {
-        return new TreeClient(client, newEvidence, largeUploadCount, progressListener);
+        return new TreeClient(client, newEvidence, largeUploadCount, progressListener, failureListener);
     }
 
     /** Returns a client that uploads this many files above 1 MiB at once. */
@@ -60,12 +63,20 @@ public final class TreeClient {
         if (newCount < 1) {
             throw new IllegalArgumentException("largeUploadCount=%d must be positive".formatted(newCount));
         }
-        return new TreeClient(client, evidence, newCount, progressListener);
+        return new TreeClient(client, evidence, newCount, progressListener, failureListener);
     }
 
     /** Returns a client that reports each change to {@code listener}, on any thread but one call at a time. */
     public TreeClient withProgressListener(Consumer<TransferProgress> listener) {
-        return new TreeClient(client, evidence, largeUploadCount, listener);
+        return new TreeClient(client, evidence, largeUploadCount, listener, failureListener);
+    }
+
+    /**
+     * Returns a client that passes the path of each file that a transfer omits to {@code listener}, on any thread but one call at a time. A
+     * renewal passes the digest of each directory that it cannot read.
+     */
+    public TreeClient withFailureListener(BiConsumer<String, Exception> listener) {
+        return new TreeClient(client, evidence, largeUploadCount, progressListener, listener);
     }
 
     /**
@@ -96,18 +107,19 @@ public final class TreeClient {
      */
     public RestoreResult getTree(Digest digest, Path outputDirectory, RestoreOptions options) {
         try (BlobCache cache = openCache(options, outputDirectory)) {
-            DirectoryReader reader = new DirectoryReader(client, cache);
+            DirectoryReader reader = new DirectoryReader(client, new RetryPolicy(client), cache);
             DirectoryId rootId = reader.findRoot(digest);
             StoredTree tree = new StoredTree(reader);
             DirectoryId selectedId = tree.selectPaths(rootId, PathSelection.fromPaths(options.paths()));
             tree.fetchTree(selectedId);
             var progress = new ProgressTracker(tree.getFileCount(), tree.getFileBytes(), progressListener);
-            RestorePlan plan = new RestorePlan(tree::listEntries, selectedId, outputDirectory, options, progress);
-            try (TreeRestore restore = new TreeRestore(client, cache, progress)) {
+            RestorePlan plan = new RestorePlan(
+                    tree::listEntries, tree.getUnselectedNames(), selectedId, outputDirectory, options, progress);
+            int maxFileCount = plan.isUpdate() && (options.isDryRun() ? options.cache() == null : cache == null)
+                    ? SpaceCheck.computeConcurrency(plan, TreeRestore.MAX_CONCURRENT_FILES)
+                    : TreeRestore.MAX_CONCURRENT_FILES;
+            try (TreeRestore restore = new TreeRestore(reader, maxFileCount, progress, failureListener)) {
                 if (plan.isUpdate()) {
-                    if (options.cache() == null) {
-                        TreeRestore.checkFreeSpace(plan);
-                    }
                     restore.checkBlobs(plan);
                 }
                 plan.reportChanges(options.changeListener());
@@ -128,7 +140,7 @@ public final class TreeClient {
      *     called only once the whole listing has been read
      */
     public void listTree(Digest digest, TreePath path, boolean isRecursive, BiConsumer<String, TreeEntry> listener) {
-        DirectoryReader reader = new DirectoryReader(client, null);
+        DirectoryReader reader = new DirectoryReader(client);
         try {
             TreeEntry entry = reader.findEntry(digest, path);
             if (!(entry instanceof TreeEntry.Directory directory)) {
@@ -146,7 +158,7 @@ public final class TreeClient {
     /** Returns the entry at {@code path}, or throws {@link PathNotFoundException}. Follows no link. The root has an empty name. */
     public TreeEntry findEntry(Digest digest, TreePath path) {
         try {
-            return new DirectoryReader(client, null).findEntry(digest, path);
+            return new DirectoryReader(client).findEntry(digest, path);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -154,7 +166,7 @@ public final class TreeClient {
 
     /** Reports the changes from one tree to another, once it has read the directories that differ. It reads no others. */
     public void diffTrees(Digest oldDigest, Digest newDigest, Consumer<TreeChange> listener) {
-        DirectoryReader reader = new DirectoryReader(client, null);
+        DirectoryReader reader = new DirectoryReader(client);
         try {
             new TreeDiff(reader).compareTrees(reader.findRoot(oldDigest), reader.findRoot(newDigest), listener);
         } catch (IOException e) {
@@ -164,7 +176,7 @@ public final class TreeClient {
 
     /** Renews every directory and file of the trees in the client's namespace, also those that follow a missing one. */
     public RenewalResult renewTrees(Collection<Digest> rootDigests) {
-        try (Renewal renewal = new Renewal(client)) {
+        try (Renewal renewal = new Renewal(client, failureListener)) {
             renewal.addTrees(rootDigests);
             return renewal.awaitResult();
         } catch (IOException e) {
@@ -178,7 +190,7 @@ public final class TreeClient {
 
     /** Renews any number of blobs in the client's namespace. */
     public RenewalResult renewBlobs(Collection<Digest> digests) {
-        try (Renewal renewal = new Renewal(client)) {
+        try (Renewal renewal = new Renewal(client, failureListener)) {
             for (Digest digest : digests) {
                 renewal.addBlob(digest);
             }
@@ -204,7 +216,7 @@ public final class TreeClient {
                     progress.addFile(saved.size(), saved.wasAlreadySaved());
                 });
             }
-            uploader.awaitUploads();
+            uploader.awaitSuccess();
             return progress.getProgress();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -219,9 +231,10 @@ public final class TreeClient {
                         digest -> new TreeEntry.File(digest.toString(), digest, TreeEntry.File.UNKNOWN_SIZE, false))
                 .toList();
         var progress = new ProgressTracker(files.size(), 0, progressListener);
-        try (TreeRestore restore = new TreeRestore(client, null, progress)) {
-            restore.applyPlan(
-                    new RestorePlan(_ -> files, DirectoryId.EMPTY, outputDirectory, RestoreOptions.DEFAULTS, progress));
+        try (TreeRestore restore = new TreeRestore(
+                new DirectoryReader(client), TreeRestore.MAX_CONCURRENT_FILES, progress, failureListener)) {
+            restore.applyPlan(new RestorePlan(
+                    _ -> files, Set.of(), DirectoryId.EMPTY, outputDirectory, RestoreOptions.DEFAULTS, progress));
             return progress.getProgress();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -234,7 +247,7 @@ public final class TreeClient {
         return tree;
     }
 
-    /** Returns null without a cache, and for a dry run, which writes nothing. */
+    /** Returns null without a usable cache, and for a dry run, which writes nothing. */
     private static @Nullable BlobCache openCache(RestoreOptions options, Path outputDirectory) throws IOException {
         RestoreOptions.Cache cache = options.cache();
         if (cache == null) {
@@ -246,11 +259,11 @@ public final class TreeClient {
             throw new IllegalArgumentException("the cache %s and the output directory %s must not contain each other"
                     .formatted(cache.directory(), outputDirectory));
         }
-        return options.isDryRun() ? null : new BlobCache(cache);
+        return options.isDryRun() ? null : BlobCache.openCache(cache);
     }
 
     private BatchUploader createUploader() {
-        return new BatchUploader(client, evidence, largeUploadCount);
+        return new BatchUploader(client, evidence, largeUploadCount, failureListener);
     }
 
     /** A pipe or device reports size 0, and reading it may never end. */

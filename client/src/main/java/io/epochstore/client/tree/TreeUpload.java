@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Stores a scanned directory: the files, then the subdirectories, then the root. So a saved root implies a saved tree. */
 final class TreeUpload {
@@ -26,10 +27,10 @@ final class TreeUpload {
     DirectoryId uploadTree(SourceDirectory root, Path path) throws IOException {
         uploadFiles(root, path);
         uploader.awaitUploads();
-        byte[] rootContent = encodeDirectory(root);
-        uploader.awaitUploads();
-        DirectoryId rootId = uploadDirectory(rootContent);
-        uploader.awaitUploads();
+        byte[] rootContent = encodeDirectory(root, path);
+        uploader.awaitSuccess();
+        DirectoryId rootId = uploadDirectory(path, Objects.requireNonNull(rootContent));
+        uploader.awaitSuccess();
         return rootId;
     }
 
@@ -49,23 +50,32 @@ final class TreeUpload {
         }
     }
 
-    /** Also starts the uploads of all directories below {@code directory}. */
-    private byte[] encodeDirectory(SourceDirectory directory) throws IOException {
+    /** Also starts the uploads of the complete directories below {@code directory}. Returns null if a file below it has failed. */
+    private byte @Nullable [] encodeDirectory(SourceDirectory directory, Path path) throws IOException {
         List<TreeEntry> entries = new ArrayList<>(directory.links());
         SavedFile[] results = Objects.requireNonNull(savedFiles.remove(directory));
+        boolean isComplete = true;
         for (int index = 0; index < results.length; index++) {
             SourceFile file = directory.files().get(index);
-            entries.add(new TreeEntry.File(
-                    file.name(), results[index].digest(), results[index].size(), file.isExecutable()));
+            SavedFile saved = results[index];
+            isComplete &= saved != null;
+            if (saved != null) {
+                entries.add(new TreeEntry.File(file.name(), saved.digest(), saved.size(), file.isExecutable()));
+            }
         }
         for (SourceDirectory subdirectory : directory.subdirectories()) {
-            entries.add(new TreeEntry.Directory(subdirectory.name(), uploadDirectory(encodeDirectory(subdirectory))));
+            Path subdirectoryPath = path.resolve(subdirectory.name());
+            byte[] content = encodeDirectory(subdirectory, subdirectoryPath);
+            isComplete &= content != null;
+            if (content != null) {
+                entries.add(new TreeEntry.Directory(subdirectory.name(), uploadDirectory(subdirectoryPath, content)));
+            }
         }
-        return DirectoryCodec.encodeDirectory(entries);
+        return isComplete ? DirectoryCodec.encodeDirectory(entries) : null;
     }
 
-    private DirectoryId uploadDirectory(byte[] content) throws IOException {
-        uploader.addContent(content);
+    private DirectoryId uploadDirectory(Path path, byte[] content) throws IOException {
+        uploader.addContent(path, content);
         return new DirectoryId(Digest.compute(content), content.length);
     }
 }

@@ -2,6 +2,7 @@ package io.epochstore.acceptance.cli;
 
 import static io.epochstore.acceptance.fixture.LocalTrees.writeRandomFile;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
 import io.epochstore.acceptance.fixture.CommandResult;
@@ -23,6 +24,8 @@ import io.epochstore.reapi.proto.DirectoryNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +36,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** The commands that work on a namespace's blobs: {@code mirror}, {@code renew} and {@code put --namespace}. */
@@ -106,15 +111,18 @@ class MirrorTest {
     }
 
     @Test
-    void verificationReplacesDamagedFilesAndDeletesNothing() throws IOException {
+    void backupReplacesDamagedFilesAndDeletesNothing() throws IOException {
         List<Digest> digests = putBlobs(source, 100, 3_000_000, 200);
         runMirror(formatNamespace(source), backup).assertSuccess();
         writeRandomFile(getBackupFile(digests.get(0)), 99);
-        writeRandomFile(getBackupFile(digests.get(1)), 3_000_000);
+        // As the decay of a disk would leave it.
+        Files.setLastModifiedTime(writeRandomFile(getBackupFile(digests.get(1)), 3_000_000), FileTime.fromMillis(0));
         Path otherFile = writeBackupFile(10);
 
         assertThat(runMirror(formatNamespace(source), backup).assertSuccess().stdout())
-                .contains("2 were present already; copied 1 (100 B)");
+                .contains("1 were present already; copied 2 (2.9 MiB)")
+                .doesNotContain("not read");
+        writeRandomFile(getBackupFile(digests.get(1)), 3_000_000);
         assertThat(runMirror(formatNamespace(source), backup, "--verify")
                         .assertSuccess()
                         .stdout())
@@ -147,6 +155,96 @@ class MirrorTest {
                         .toArray(String[]::new));
         assertThat(result.stdout()).contains("copied 3", "FAILED to copy 3");
         assertThat(listDigests(target)).containsExactlyInAnyOrderElementsOf(intactDigests);
+    }
+
+    @Test
+    void restoreNamesTheFilesThatWereDeletedOrCannotBeAccessed() throws IOException {
+        List<Digest> digests = putBlobs(source, 100, 200, 300);
+        runMirror(formatNamespace(source), backup).assertSuccess();
+        Files.delete(getBackupFile(digests.get(0)));
+        Path inaccessibleFile = writeBackupFile(10);
+        Files.delete(inaccessibleFile);
+        Files.createSymbolicLink(inaccessibleFile, inaccessibleFile);
+
+        runMirror(backup, formatNamespace(target))
+                .assertFailure(1, "failed " + digests.get(0), "failed " + inaccessibleFile.getFileName());
+
+        assertThat(target.findMissing(digests).missing()).containsExactly(digests.get(0));
+    }
+
+    @Test
+    void backupReportsOnceThatItHasLostABlobThatTheSourceLacks() throws IOException {
+        runMirror(formatNamespace(source), backup).assertSuccess();
+        Path file = writeBackupFile(10);
+        runMirror(formatNamespace(source), backup).assertSuccess();
+        Files.delete(file);
+
+        runMirror(formatNamespace(source), backup).assertFailure(1, file + " was deleted");
+        runMirror(formatNamespace(source), backup).assertSuccess();
+    }
+
+    @Test
+    void directoryOfRelease4RestoresAndBecomesPrivateWithTheNextBackup() throws IOException {
+        Files.createFile(Files.createDirectory(backup).resolve("epochstore-mirror-1"));
+        Path oldFile = writeBackupFile(10);
+        Files.setPosixFilePermissions(oldFile.getParent(), PosixFilePermissions.fromString("rwxr-xr-x"));
+        Path newFile = getBackupFile(putBlobs(source, 100).getFirst());
+
+        runMirror(backup, formatNamespace(target)).assertSuccess();
+        runMirror(formatNamespace(source), backup).assertSuccess();
+
+        assertThat(listDigests(target)).containsExactly(oldFile.getFileName().toString());
+        assertThat(List.of(
+                        Files.getPosixFilePermissions(oldFile.getParent()),
+                        Files.getPosixFilePermissions(newFile.getParent()),
+                        Files.getPosixFilePermissions(newFile)))
+                .map(PosixFilePermissions::toString)
+                .containsExactly("rwx------", "rwx------", "rw-------");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void failsOnceTheDirectoryHasBecomeAnEmptyMountPoint(boolean isRestore) throws IOException {
+        putBlobs(source, 100);
+        runMirror(formatNamespace(source), backup).assertSuccess();
+        BlobDirectory directory = BlobDirectory.openDirectory(backup);
+        Mirror mirror = isRestore
+                ? new Mirror(directory, new BlobNamespace(target, workDirectory), false, 0, _ -> {})
+                : new Mirror(new BlobNamespace(source, workDirectory), directory, false, 0, _ -> {});
+        Files.move(backup, workDirectory.resolve("unmounted"));
+        Files.createDirectory(backup);
+
+        assertThatThrownBy(mirror::copyBlobs).hasMessageContaining("check that the file system is mounted");
+
+        assertThat(backup).isEmptyDirectory();
+    }
+
+    @Test
+    void backupRecordsPurgesAndARestoreSkipsThem() throws IOException {
+        Digest purgedDigest = putBlobs(source, 100).getFirst();
+        runMirror(formatNamespace(source), backup).assertSuccess();
+        FIXTURE.runCli("purge", purgedDigest).assertSuccess();
+        runMirror(formatNamespace(source), backup).assertSuccess();
+        Path purgedList = backup.resolve("epochstore-purged");
+        assertThat(Files.readAllLines(purgedList)).contains(purgedDigest.toString());
+        // This cluster has not purged it, as a new one would not have.
+        String secretDigest = writeBackupFile(10).getFileName().toString();
+        Files.writeString(purgedList, secretDigest + "\n", StandardOpenOption.APPEND);
+
+        CommandResult restore = runMirror(backup, formatNamespace(target)).assertSuccess();
+
+        assertThat(restore.stderr()).contains("epochstore purge " + secretDigest);
+        assertThat(listDigests(target)).isEmpty();
+        source.put(getBackupFile(Digest.parse(secretDigest)));
+        runMirror(backup, formatNamespace(target)).assertFailure(1, "the target serves", secretDigest);
+    }
+
+    @Test
+    void renewalOfAnEmptyListFails() throws IOException {
+        Path emptyList = Files.writeString(workDirectory.resolve("roots.txt"), "\n");
+
+        Commands.runProcess(FIXTURE.createCli("renew", "--tree", "-").redirectInput(emptyList.toFile()))
+                .assertFailure(2, "stdin has no digest");
     }
 
     /** A lower bound on the time holds on any machine. */

@@ -130,6 +130,19 @@ class WorkspaceTest {
     }
 
     @Test
+    void keepsAFileOfTheTreeThatHasATemporaryName() throws IOException {
+        runScript("cd source && echo text | tee .epochstore-0123456789abcdef.part scene");
+        Digest digest = putSource();
+        trees.getTree(digest, output);
+        runScript("echo partial >output/.epochstore-fedcba9876543210.part");
+
+        trees.getTree(digest, output, RestoreOptions.DEFAULTS.withPaths(List.of(TreePath.parse("scene"))));
+        assertThat(describeTree(output)).isEqualTo(describeTree(source));
+        trees.getTree(digest, output);
+        assertThat(describeTree(output)).isEqualTo(describeTree(source));
+    }
+
+    @Test
     void wrongOptionsAreRefused() {
         Digest digest = putSource();
 
@@ -173,6 +186,15 @@ class WorkspaceTest {
 
         assertThat(describeTree(output)).isEqualTo(describeTree(source));
         assertThat(result.downloadedFileCount()).isEqualTo(1);
+    }
+
+    @Test
+    void restoreGoesOnWithoutACacheThatCannotBeOpened() throws IOException {
+        runScript("echo text >source/file && mkdir -p cache/epochstore-blobs/lock");
+
+        restoreWithCache(putSource(), output, 1 << 20);
+
+        assertThat(describeTree(output)).isEqualTo(describeTree(source));
     }
 
     @Test

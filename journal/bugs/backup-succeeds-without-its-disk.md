@@ -1,0 +1,15 @@
+# A backup exited with 0 after its disk was unmounted
+
+**Found by** an independent model-run test of the backup tools.
+
+**Symptom.** The run copied about 4,600 blobs to the file system below the mount point, and the disk lacked all 20 new ones.
+
+**Cause.** The marker was checked only at the start, and an absent subdirectory was created by its path.
+
+**Fix.** The marker's device and modification time are compared after each batch and each local error, before a subdirectory is created, and around the final sync. At the end, each subdirectory must have at least the files that the run has confirmed.
+
+**Rejected.** An open descriptor of the directory would make `umount` fail. The inode number is not stable on FAT and some network file systems.
+
+**Cost.** One `stat` for each batch and subdirectory.
+
+**Tests.** `MirrorTest.failsOnceTheDirectoryHasBecomeAnEmptyMountPoint`, and the reproduction.
