@@ -29,6 +29,10 @@ final class AbsenceProof {
         }
     }
 
+    void discardAbsent(int nodeId) {
+        absentNodeIds.remove(Integer.valueOf(nodeId));
+    }
+
     /**
      * Whether the nodes that answered cover every set, and the map is fresh. Only the ledger can show the latter: a second
      * process of one name or a declared loss lets writes bypass all three members, whose clocks may have stopped meanwhile.

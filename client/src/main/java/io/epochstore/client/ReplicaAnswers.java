@@ -7,6 +7,7 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.ReplicaSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -48,6 +49,9 @@ final class ReplicaAnswers {
 
     private @Nullable List<EarlyAnswer> earlyAnswers;
 
+    /** The indexes of the members whose pending request precedes a former holder's "absent". */
+    private @Nullable BitSet outdatedRequests;
+
     ReplicaAnswers(Route route) {
         this.route = route;
         unchangedEpoch = route.getEpoch();
@@ -88,7 +92,7 @@ final class ReplicaAnswers {
 
     /** Records an answer from a node at {@code epoch}. One that is ahead counts as a failure until {@link #followMap} has reached it. */
     void recordAnswer(int index, Answer answer, long epoch) {
-        if (epoch > unchangedEpoch) {
+        if (epoch > unchangedEpoch && !mayNeedFormerHolders()) {
             earlyAnswers = Objects.requireNonNullElseGet(earlyAnswers, ArrayList::new);
             earlyAnswers.add(new EarlyAnswer(index, answer, epoch));
         }
@@ -97,11 +101,42 @@ final class ReplicaAnswers {
 
     /** A failure does not replace an early answer of the same node that has counted since. */
     void recordAnswer(int index, Answer answer) {
+        if (outdatedRequests != null && outdatedRequests.get(index)) {
+            outdatedRequests.clear(index);
+            if (answer == Answer.ABSENT) {
+                answers[index] = Answer.UNASKED;
+                return;
+            }
+        }
+        if (answer == Answer.ABSENT
+                && index >= route.getMemberCount()
+                && mayNeedFormerHolders()
+                && !getProof().isCovered()) {
+            discardMemberAbsences();
+        }
         if (answer != Answer.FAILED || answers[index] == Answer.PENDING) {
             answers[index] = answer;
         }
         if (answer == Answer.ABSENT) {
             getProof().recordAbsent(route.getPeer(index).getNodeId());
+        }
+    }
+
+    /** Whether a cover may include the former holders, which only that of a declared loss does (P5d). */
+    private boolean mayNeedFormerHolders() {
+        return route.getPeerCount() > route.getMemberCount()
+                && route.getAssignment().listSets().stream().anyMatch(route.getMap()::hasDeclaredMember);
+    }
+
+    /** A former holder may have handed the blob over to the members since they answered (P10), so they are asked again. */
+    private void discardMemberAbsences() {
+        outdatedRequests = new BitSet();
+        for (int index = 0; index < route.getMemberCount(); index++) {
+            outdatedRequests.set(index, answers[index] == Answer.PENDING);
+            if (answers[index] == Answer.ABSENT) {
+                answers[index] = Answer.UNASKED;
+                getProof().discardAbsent(route.getPeer(index).getNodeId());
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.PartitionUsage;
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.message.LogPage;
@@ -97,7 +98,8 @@ final class Releaser implements ReleaseCheck.Owner {
     /**
      * A draining node keeps its data until it is retiring, so that {@code resume} is cheap. Other nodes wait until the
      * partition is settled: its members fetch what they lack, which for a substitute is a backfill that nobody ordered. A
-     * node that leaves for good does not wait, since the partition may need its blobs to settle.
+     * node that leaves for good does not wait, since the partition may need its blobs to settle. It does wait while it is
+     * part of the cover of a declared loss (P5d): a blob that moved within that cover could be absent from every answer.
      */
     private boolean isReleasable(int partition) {
         if (!view.isMapFromLedger()) {
@@ -110,9 +112,10 @@ final class Releaser implements ReleaseCheck.Owner {
             return false;
         }
         NodeInfo self = view.getSelf();
+        Assignment assignment = view.getMap().getAssignment(partition);
         return self.isRetiring()
-                || (!keepsUnassignedPartitions(self)
-                        && view.getMap().getAssignment(partition).isSettled());
+                ? assignment.listSets().stream().noneMatch(view.getMap()::hasDeclaredMember)
+                : !keepsUnassignedPartitions(self) && assignment.isSettled();
     }
 
     static boolean keepsUnassignedPartitions(NodeInfo node) {

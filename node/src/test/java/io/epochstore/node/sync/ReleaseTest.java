@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.Assignment;
+import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.SyncRequest;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -216,6 +220,33 @@ class ReleaseTest extends SyncTestBase {
         waitUntil(() -> !holds(0, firstDigest) && getCopyState(0) == CopyState.ABSENT);
 
         assertThat(List.of(1, 2, 3)).allMatch(this::hasIntactCopy);
+    }
+
+    /** A reader could otherwise get "absent" from the members before the handover, and from node 0 after it. */
+    @Test
+    void retiringHolderKeepsItsBlobsWhileItIsPartOfTheCoverOfADeclaredLoss() throws IOException {
+        saveBlob();
+        drainNode0();
+        startNode(4);
+        waitUntil(() -> nodes.get(4).getReportedEpoch() > 0);
+        stopNode(4);
+        ReplicaSet lostSet = ReplicaSet.create(List.of(4, 1, 2), firstEpoch, ledger.getEpoch() + 2);
+        changeNode(4, node -> node.withHealth(NodeHealth.FAILED).withLoss(ledger.getEpoch() + 1, true));
+        publish(new Assignment(
+                ReplicaSet.create(List.of(3, 1, 2), lostSet.endEpoch(), 0),
+                List.of(lostSet),
+                listSynced(1, 2),
+                List.of(),
+                firstEpoch,
+                List.of(),
+                List.of(0)));
+
+        changeNode(0, node -> node.withRetiring(true));
+        runSeconds(30);
+        assertThat(holds(0, DIGEST)).isTrue();
+
+        settleWithoutNode0(List.of(0));
+        waitUntil(() -> getCopyState(0) == CopyState.ABSENT);
     }
 
     private void dropConfirmationsOfNode3(Predicate<Digest> isAffected) {
