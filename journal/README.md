@@ -19,6 +19,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [epoch-lease](epoch-lease.md) | A lease counts from the probe's start, and each use reads the clock | **A lease as proof of a fresh map**; ending it by a timer; counting from the answer; acknowledging copies that no later renewal covers |
 | [failure-model-limits](failure-model-limits.md) | Which wrong answers no rule can prevent with 2 of 3 acknowledgments | Three acknowledgments; a ledger that decides nothing without nodes; any lease on stopped clocks |
 | [sync](sync.md) | Sources announce growth; a release waits for the settle | Polling every peer each second; pulling all partitions at once; a cursor that passes a missing blob |
+| [sync-under-steady-writes](sync-under-steady-writes.md) | Transfers span partitions, are bounded by bytes, and have a queue for each kind | Only releasing slots and counting bytes; one queue for tails and third copies; strict priority |
 | [verified-release](verified-release.md) | Members read their copies before a holder deletes its own | **Confirming from the index**; a timeout that grows with the bytes; announcements without polling |
 | [verified-duplicates](verified-duplicates.md) | A duplicate is acknowledged after its verification, during which pongs count as progress | Skipping a body by index entries; verifying again in each epoch |
 | [verification-age](verification-age.md) | Verification in disk order; each partition's time in the checkpoint, measured by two clocks | **An override that an older format drops**; a time for each copy; a scrub in disk order; a release from a whole pass |

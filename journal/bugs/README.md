@@ -29,6 +29,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [node-restart-ends-not-found-answers](node-restart-ends-not-found-answers.md)
 - [range-read-returns-wrong-bytes](range-read-returns-wrong-bytes.md)
 - [read-beside-write-fails](read-beside-write-fails.md)
+- [read-overtaken-by-handover-answers-not-found](read-overtaken-by-handover-answers-not-found.md)
 - [repeated-download-returns-wrong-bytes](repeated-download-returns-wrong-bytes.md)
 - [replicas-acknowledge-known-stale-epoch](replicas-acknowledge-known-stale-epoch.md)
 - [retire-refused-after-declared-loss](retire-refused-after-declared-loss.md)
@@ -42,6 +43,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [substitute-counts-twice](substitute-counts-twice.md)
 - [resumed-member-restores-safe-to-stop](resumed-member-restores-safe-to-stop.md)
 - [retire-accepts-earlier-verification](retire-accepts-earlier-verification.md)
+- [backlog-of-many-pages-counts-as-copy](backlog-of-many-pages-counts-as-copy.md)
 - [caught-up-member-counts-for-missed-writes](caught-up-member-counts-for-missed-writes.md)
 - [copy-count-too-high](copy-count-too-high.md)
 - [damage-of-different-blobs-counts-twice](damage-of-different-blobs-counts-twice.md)
@@ -52,6 +54,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [duplicate-write-missing-from-tail](duplicate-write-missing-from-tail.md)
 - [first-fetched-blob-hides-lag](first-fetched-blob-hides-lag.md)
 - [full-member-counts-for-refused-writes](full-member-counts-for-refused-writes.md)
+- [full-node-confirms-unforwarded-writes](full-node-confirms-unforwarded-writes.md)
 - [joining-member-hides-missed-writes](joining-member-hides-missed-writes.md)
 - [last-live-copy-safe-to-stop](last-live-copy-safe-to-stop.md)
 - [maintenance-counts-returning-node](maintenance-counts-returning-node.md)
@@ -237,18 +240,23 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [node-needs-openssl-to-start](node-needs-openssl-to-start.md)
 - [node-without-checkpoints-refused](node-without-checkpoints-refused.md)
 - [one-large-blob-makes-all-nodes-full](one-large-blob-makes-all-nodes-full.md)
+- [oversized-partition-keeps-one-copy](oversized-partition-keeps-one-copy.md)
 - [rare-duplicates-postpone-compaction](rare-duplicates-postpone-compaction.md)
 - [refused-large-upload-stops-all-writes](refused-large-upload-stops-all-writes.md)
 - [refused-upload-and-crash-stop-large-writes](refused-upload-and-crash-stop-large-writes.md)
 - [release-skips-late-repair](release-skips-late-repair.md)
 - [release-stays-at-floor-rate](release-stays-at-floor-rate.md)
 - [repair-skips-later-damaged-copies](repair-skips-later-damaged-copies.md)
+- [repair-starves-third-copies](repair-starves-third-copies.md)
 - [restart-forgets-damaged-copies](restart-forgets-damaged-copies.md)
 - [restart-resets-scrub-of-idle-node](restart-resets-scrub-of-idle-node.md)
 - [reused-name-blocks-handover](reused-name-blocks-handover.md)
 - [scrub-verifies-page-cache](scrub-verifies-page-cache.md)
+- [slow-disk-delays-third-copies](slow-disk-delays-third-copies.md)
 - [stale-cutoff-retry-blocks-purge](stale-cutoff-retry-blocks-purge.md)
 - [stalled-disk-keeps-directory-locked](stalled-disk-keeps-directory-locked.md)
+- [steady-writes-stall-add](steady-writes-stall-add.md)
+- [steady-writes-stall-catch-up](steady-writes-stall-catch-up.md)
 - [substitute-misses-tail-after-restarts](substitute-misses-tail-after-restarts.md)
 - [substitutes-of-full-homes-never-sync](substitutes-of-full-homes-never-sync.md)
 - [unread-content-needs-restart](unread-content-needs-restart.md)

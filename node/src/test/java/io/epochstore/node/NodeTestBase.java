@@ -47,7 +47,7 @@ public abstract class NodeTestBase {
 
     protected final Scheduler scheduler = new Scheduler(1);
     protected final SimulatedNetwork network = new SimulatedNetwork(scheduler);
-    protected final ScriptedLedger ledger = new ScriptedLedger(scheduler, network);
+    protected final ScriptedLedger ledger = new ScriptedLedger(scheduler, network, getPartitionBits());
     protected final Transport client = network.attach(new Endpoint("client", "client", 0), scheduler.createLoop());
     protected final List<BlobStore> stores = new ArrayList<>();
     protected final List<StorageNode> nodes = new ArrayList<>();
@@ -114,7 +114,7 @@ public abstract class NodeTestBase {
                 wrapTransport(transport, loop),
                 new ProbeSocket(transport),
                 store,
-                Suspicion.NONE);
+                createSuspicion(endpoint.port()));
         node.setFatalErrorHandler(cause -> {
             exitMessages.add(cause.message());
             loop.kill();
@@ -122,6 +122,14 @@ public abstract class NodeTestBase {
         transport.setRequestHandler(node);
         loop.execute(node::start);
         return new TestProcess(loop, store, node);
+    }
+
+    protected int getPartitionBits() {
+        return 1;
+    }
+
+    protected Suspicion createSuspicion(int nodeId) {
+        return Suspicion.NONE;
     }
 
     /** Returns the transport through which a node sends its requests. */

@@ -57,8 +57,9 @@ public final class ScriptedLedger {
     private final MapHistory history = new MapHistory();
     private LedgerMembership membership;
 
-    ScriptedLedger(Scheduler scheduler, SimulatedNetwork network) {
-        history.adoptSnapshot(new ClusterMap(CLUSTER_ID, 1, 1, Settings.DEFAULTS, List.of(), List.of(), List.of()));
+    ScriptedLedger(Scheduler scheduler, SimulatedNetwork network, int partitionBits) {
+        history.adoptSnapshot(
+                new ClusterMap(CLUSTER_ID, 1, partitionBits, Settings.DEFAULTS, List.of(), List.of(), List.of()));
         setMembers(MEMBERS, scheduler, network);
     }
 
@@ -83,9 +84,13 @@ public final class ScriptedLedger {
         publish(List.of(node), List.of());
     }
 
-    /** Gives both partitions this assignment in the next epoch. */
+    /** Gives all partitions this assignment in the next epoch. */
     public void publishAssignment(Assignment assignment) {
-        publish(List.of(), List.of(new MapDelta.Change(0, assignment), new MapDelta.Change(1, assignment)));
+        publish(
+                List.of(),
+                IntStream.range(0, 1 << getMap().partitionBits())
+                        .mapToObj(partition -> new MapDelta.Change(partition, assignment))
+                        .toList());
     }
 
     public void publishNamespace(Namespace namespace) {

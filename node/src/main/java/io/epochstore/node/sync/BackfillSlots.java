@@ -2,7 +2,6 @@ package io.epochstore.node.sync;
 
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -14,7 +13,8 @@ import java.util.stream.Collectors;
  * Limits how many partitions copy data in bulk at once. That bounds memory, and completes partitions one after another
  * instead of all at the end. Partitions go in order of {@link SyncRank}, and urgent ones go alone.
  *
- * <p>A nearly empty partition costs only a round trip. So each one that ends adds a slot, until bulk data is found again.
+ * <p>A nearly empty partition costs only a round trip. So each one that ends adds a slot, until bulk data is found again. Partitions
+ * whose pages are not full share a slot, so that a commit of a slow disk stores as many blobs.
  */
 final class BackfillSlots {
     private static final int MIN_SLOT_COUNT = 8;
@@ -30,7 +30,10 @@ final class BackfillSlots {
     private final Map<PartitionSync, Candidate> candidates = new HashMap<>();
     private final NavigableSet<Candidate> queue =
             new TreeSet<>(Comparator.comparingInt(Candidate::rank).thenComparingLong(Candidate::sequence));
-    private final Set<PartitionSync> bulkPartitions = new HashSet<>();
+
+    /** For each partition with bulk data, the largest share of a slot that one of its pages has needed. */
+    private final Map<PartitionSync, Double> bulkShares = new HashMap<>();
+
     private Set<PartitionSync> holders = Set.of();
     private int slotCount = MIN_SLOT_COUNT;
     private long nextSequence;
@@ -50,11 +53,10 @@ final class BackfillSlots {
         return candidates.containsKey(partition);
     }
 
-    /** As {@link #addCandidate}, for a partition that is known to lack much data. */
-    void addBulkCandidate(PartitionSync partition) {
+    /** As {@link #addCandidate}, for a partition that is known to lack much data. {@code slotShare} is above 0, and at most 1. */
+    void addBulkCandidate(PartitionSync partition, double slotShare) {
         addCandidate(partition);
-        bulkPartitions.add(partition);
-        slotCount = MIN_SLOT_COUNT;
+        slotCount = (int) Math.min(MAX_SLOT_COUNT, MIN_SLOT_COUNT / bulkShares.merge(partition, slotShare, Math::max));
     }
 
     boolean removeCandidate(PartitionSync partition) {
@@ -63,7 +65,7 @@ final class BackfillSlots {
             return false;
         }
         queue.remove(candidate);
-        boolean wasSmall = !bulkPartitions.remove(partition) && holders.contains(partition);
+        boolean wasSmall = bulkShares.remove(partition) == null && holders.contains(partition);
         slotCount = queue.isEmpty() ? MIN_SLOT_COUNT : Math.min(slotCount + (wasSmall ? 1 : 0), MAX_SLOT_COUNT);
         return true;
     }

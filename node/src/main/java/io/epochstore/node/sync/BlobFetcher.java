@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * Callers check the store afterwards: a fetch only tries.
  */
 final class BlobFetcher {
-    private static final int MAX_BATCH_BLOBS = 256;
-    private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     /** What transfers report to. */
@@ -46,11 +44,15 @@ final class BlobFetcher {
         void recordSourceFailure(BlobSource source);
     }
 
+    /** The jobs that may share a {@link BatchTransfer}. */
+    private record BatchKey(BlobSource source, TransferKind kind, int rank) {}
+
     private final NodeContext context;
     private final RepairThrottle throttle;
     private final TransferScheduler scheduler;
     private final Predicate<Digest> isReceiving;
     private final Map<Digest, Job> jobsByDigest = new HashMap<>();
+    private final Map<BatchKey, BatchTransfer> openBatches = new HashMap<>();
     private final CopyVerifier verifier;
     private final UnavailableBlobs unavailableBlobs;
     private final SourcePenalties penalties;
@@ -70,7 +72,7 @@ final class BlobFetcher {
         this.throttle = throttle;
         this.verifier = verifier;
         this.unavailableBlobs = unavailableBlobs;
-        this.scheduler = new TransferScheduler(context.loop(), throttle, this::computeRank);
+        this.scheduler = new TransferScheduler(context.loop(), throttle);
         this.isReceiving = isReceiving;
         this.penalties = new SourcePenalties(context.loop());
         this.spaceRefusals = new SpaceRefusals(context);
@@ -118,16 +120,15 @@ final class BlobFetcher {
      * Tries to store {@code entries} of one partition, and runs {@code callback} when no write of them is pending.
      *
      * @param firstSource the source to ask before the partition's assigned nodes and former holders, if any
-     * @param isRepair whether the bytes count as moved, as opposed to third copies of new writes
      */
     void fetchBlobs(
             int partition,
             List<LogPage.Entry> entries,
             @Nullable BlobSource firstSource,
-            boolean isRepair,
+            TransferKind kind,
             Runnable callback) {
         // A job stores one claim with the content, so the other claims of that blob follow it.
-        var countdown = new Countdown(() -> context.store().awaitWrites(() -> {
+        var countdown = new Countdown(() -> awaitPendingEntries(entries, () -> {
             if (appendClaims(partition, entries)) {
                 context.store().awaitWrites(callback);
             } else {
@@ -142,15 +143,20 @@ final class BlobFetcher {
                 continue;
             }
             Job job = jobsByDigest.get(entry.digest());
-            if (job == null) {
-                boolean isLarge = entry.size() > Limits.CHUNK_BYTES;
+            boolean isLarge = entry.size() > Limits.CHUNK_BYTES;
+            // A third copy does not wait in the backfill's queue. That job then finds the blob present.
+            if (job == null
+                    || (job.kind == TransferKind.BACKFILL
+                            && kind != TransferKind.BACKFILL
+                            && !job.hasSentRequest
+                            && !isLarge)) {
                 CopyState state = context.store().getCopyState(entry.digest());
                 if (state == CopyState.PENDING
                         || state == CopyState.DURABLE
                         || (entry.size() > Limits.MAX_INLINE_BYTES && isReceiving.test(entry.digest()))) {
                     continue;
                 }
-                job = batch != null && batch.hasRoomFor(entry) ? batch : new Job(partition, isRepair);
+                job = batch != null && batch.hasRoomFor(entry) ? batch : new Job(partition, kind);
                 job.addEntry(entry);
                 batch = isLarge ? batch : job;
             }
@@ -167,6 +173,28 @@ final class BlobFetcher {
             }
         }
         countdown.decrement();
+    }
+
+    /** Under load some write is always pending, and waiting for it would cost each page a further fsync. */
+    private void awaitPendingEntries(List<LogPage.Entry> entries, Runnable callback) {
+        if (entries.stream().anyMatch(entry -> isLacking(context.store(), entry))) {
+            context.store().awaitWrites(callback);
+        } else {
+            callback.run();
+        }
+    }
+
+    private void submitBatch(TransferRoute route, List<LogPage.Entry> entries, Consumer<WriteResult> callback) {
+        var key = new BatchKey(route.source(), route.kind(), route.computeRank());
+        BatchTransfer batch = openBatches.get(key);
+        if (batch != null && batch.hasRoomFor(entries)) {
+            batch.addEntries(route, entries, callback);
+            return;
+        }
+        batch = new BatchTransfer(started -> openBatches.remove(key, started));
+        batch.addEntries(route, entries, callback);
+        openBatches.put(key, batch);
+        scheduler.submit(route.kind(), batch);
     }
 
     /** Appends the lacking claims of the blobs that this node has a copy of, and returns whether there was one. */
@@ -243,7 +271,7 @@ final class BlobFetcher {
         return source.isRetired() || (node != null && node.health() == NodeHealth.UP);
     }
 
-    /** A batch of small blobs, or one large blob, and the sources tried for it. */
+    /** Small blobs of one partition, or one large blob, and the sources tried for it. */
     private final class Job implements Observer {
         final List<Runnable> callbacks = new ArrayList<>(2);
         final Set<BlobSource> preferredSources = new LinkedHashSet<>();
@@ -252,16 +280,17 @@ final class BlobFetcher {
         private final Set<BlobSource> failedSources = new HashSet<>();
         private final int partition;
         private final long startNanos = context.loop().readNanos();
-        private final boolean isRepair;
+        private final TransferKind kind;
         private long byteCount;
+        private boolean hasSentRequest;
 
-        Job(int partition, boolean isRepair) {
+        Job(int partition, TransferKind kind) {
             this.partition = partition;
-            this.isRepair = isRepair;
+            this.kind = kind;
         }
 
         boolean hasRoomFor(LogPage.Entry entry) {
-            return entries.size() < MAX_BATCH_BLOBS && byteCount + entry.size() <= MAX_BATCH_BYTES;
+            return entries.size() < BatchTransfer.MAX_BLOBS && byteCount + entry.size() <= BatchTransfer.MAX_BYTES;
         }
 
         void addEntry(LogPage.Entry entry) {
@@ -272,14 +301,15 @@ final class BlobFetcher {
 
         @Override
         public void recordRequest(BlobSource source) {
-            if (isRepair && throttle.startNetworkSample()) {
+            hasSentRequest = true;
+            if (kind == TransferKind.BACKFILL && throttle.startNetworkSample()) {
                 measureRoundTrip(source);
             }
         }
 
         @Override
         public void recordStoredBytes(long storedBytes) {
-            movedBytes += isRepair ? storedBytes : 0;
+            movedBytes += kind == TransferKind.BACKFILL ? storedBytes : 0;
         }
 
         @Override
@@ -312,7 +342,7 @@ final class BlobFetcher {
                 return;
             }
             triedSources.add(source);
-            var route = new TransferRoute(context, scheduler, partition, source, this);
+            var route = new TransferRoute(context, scheduler, partition, kind, source, this);
             Consumer<WriteResult> completion = result -> {
                 if (result == WriteResult.OK || result == WriteResult.DIGEST_MISMATCH || result == WriteResult.ENDED) {
                     tryNextSource();
@@ -327,7 +357,7 @@ final class BlobFetcher {
             if (byteCount > Limits.CHUNK_BYTES) {
                 new LargeBlobTransfer(route, lacking.getFirst(), completion).start();
             } else {
-                new BatchTransfer(route, lacking, completion).start();
+                submitBatch(route, lacking, completion);
             }
         }
 
@@ -351,7 +381,7 @@ final class BlobFetcher {
         }
 
         private void finish() {
-            entries.forEach(entry -> jobsByDigest.remove(entry.digest()));
+            entries.forEach(entry -> jobsByDigest.remove(entry.digest(), this));
             context.loop().execute(() -> callbacks.forEach(Runnable::run));
         }
     }

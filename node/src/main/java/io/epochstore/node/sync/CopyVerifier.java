@@ -29,7 +29,7 @@ final class CopyVerifier {
 
     CopyVerifier(NodeContext context, RepairThrottle throttle) {
         this.store = context.store();
-        this.scheduler = new TransferScheduler(context.loop(), throttle, _ -> ReplicaSet.SIZE);
+        this.scheduler = new TransferScheduler(context.loop(), throttle);
     }
 
     /**
@@ -39,6 +39,10 @@ final class CopyVerifier {
     void verifyCopies(
             List<LogPage.Entry> entries, BooleanSupplier isCancelled, Consumer<List<LogPage.Entry>> callback) {
         new Verification(entries.iterator(), isCancelled, callback).submitNextBatch();
+    }
+
+    private void submitReads(long byteCount, Consumer<TransferScheduler.Permit> action) {
+        scheduler.submit(TransferKind.BACKFILL, () -> ReplicaSet.SIZE, byteCount, action);
     }
 
     /** A copy that is still damaged costs one chunk to confirm. The rest is charged only if it turns out intact. */
@@ -76,7 +80,7 @@ final class CopyVerifier {
                 byteCount +=
                         Math.max(batch.getLast().size() - getDeferredChargeBytes(batch.getLast()), MIN_CHARGED_BYTES);
             }
-            scheduler.submit(0, byteCount, completion -> verifyBatch(batch, completion));
+            submitReads(byteCount, permit -> verifyBatch(batch, permit::release));
         }
 
         private void verifyBatch(List<LogPage.Entry> batch, Runnable completion) {
@@ -97,7 +101,7 @@ final class CopyVerifier {
                 if (state != CopyState.DURABLE) {
                     unverified.addAll(entriesByDigest.getOrDefault(digest, List.of()));
                 } else if (byteCount > 0) {
-                    scheduler.submit(0, byteCount, Runnable::run);
+                    submitReads(byteCount, TransferScheduler.Permit::release);
                 }
                 countdown.decrement();
             });

@@ -64,7 +64,7 @@ final class DamageRepairer {
                     copies.removeIf(copy -> unavailableBlobs.discardIfDeclaredLost(copy.digest()));
                 }
                 countdown.increment();
-                fetcher.fetchBlobs(partition, copies, null, true, countdown::decrement);
+                fetcher.fetchBlobs(partition, copies, null, TransferKind.BACKFILL, countdown::decrement);
             });
         }
         countdown.decrement();

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -22,7 +23,7 @@ import java.util.stream.Stream;
 /**
  * Decides in which partitions this node does not keep up with its peers, and so is no live copy. A peer that does not answer
  * is no evidence of that: otherwise one crash would make both survivors lag. A node that follows tails also lags while those of
- * its responsive peers may omit writes.
+ * its {@code UP} peers may omit writes.
  */
 final class LagDetector {
     private static final long FAILURE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -51,12 +52,24 @@ final class LagDetector {
         this.isReceiving = isReceiving;
     }
 
-    void recordFailedPull(int peerId) {
+    /** A blob's timeout runs from the request for the first pull since the log's end, and so includes the wait for earlier pages. */
+    void recordPull(Source source) {
+        if (source.backlogStartNanos.isEmpty()) {
+            source.backlogStartNanos =
+                    OptionalLong.of(source.requestNanos.orElse(context.loop().readNanos()));
+        }
+        source.requestNanos = OptionalLong.empty();
+    }
+
+    void recordFailedPull(int peerId, List<Source> sources) {
         long nowNanos = context.loop().readNanos();
         Outage outage = outagesByPeer.get(peerId);
         // The time during which a peer is known to be unavailable does not count as this node's lag.
         long firstFailureNanos =
-                outage != null && PeerHealth.isResponsive(context, peerId) ? outage.firstFailureNanos() : nowNanos;
+                outage != null && PeerHealth.isUp(context, peerId) ? outage.firstFailureNanos() : nowNanos;
+        if (!PeerHealth.isUp(context, peerId)) {
+            sources.forEach(source -> source.backlogStartNanos = OptionalLong.empty());
+        }
         outagesByPeer.put(peerId, new Outage(firstFailureNanos, nowNanos));
     }
 
@@ -65,12 +78,16 @@ final class LagDetector {
     }
 
     /** Records that {@code source} lists {@code entries}, which are yet to be fetched. */
-    void recordQueuedBlobs(Source source, List<LogPage.Entry> entries) {
+    void recordQueuedBlobs(Source source, List<LogPage.Entry> entries, boolean isLastPage) {
+        long nowNanos = context.loop().readNanos();
         if (source.isBackfill()) {
-            source.lag.expectLogEnd(context.loop().readNanos() + QUEUE_TIMEOUT_NANOS);
+            source.lag.expectLogEnd(nowNanos + QUEUE_TIMEOUT_NANOS);
             sourcesWithExpectedBlob.add(source);
-        } else {
-            expectBlobs(source, entries, QUEUE_TIMEOUT_NANOS);
+            return;
+        }
+        long deadlineNanos = source.backlogStartNanos.orElse(nowNanos) + QUEUE_TIMEOUT_NANOS;
+        if (expectBlobs(source, entries, deadlineNanos) && !isLastPage) {
+            source.lag.expectLogEnd(deadlineNanos);
         }
     }
 
@@ -80,6 +97,7 @@ final class LagDetector {
      */
     boolean tryRecordLogEnd(Source source) {
         boolean isRecent = context.loop().readNanos() - source.pageArrivalNanos < QUEUE_TIMEOUT_NANOS;
+        source.backlogStartNanos = isRecent ? OptionalLong.empty() : OptionalLong.of(source.pageArrivalNanos);
         if (isRecent) {
             source.lag.recordLogEnd();
         }
@@ -88,20 +106,20 @@ final class LagDetector {
 
     /** Records that {@code entries} of {@code source} are still missing after a fetch. */
     void recordUnfetchedBlobs(Source source, List<LogPage.Entry> entries) {
-        if (expectBlobs(source, entries, FAILURE_TIMEOUT_NANOS)) {
+        if (expectBlobs(source, entries, context.loop().readNanos() + FAILURE_TIMEOUT_NANOS)) {
             source.lag.recordFailedFetch();
         }
     }
 
     /** Returns false if clients are still sending all of {@code entries}, and none is late. */
-    private boolean expectBlobs(Source source, List<LogPage.Entry> entries, long timeoutNanos) {
+    private boolean expectBlobs(Source source, List<LogPage.Entry> entries, long deadlineNanos) {
         List<LogPage.Entry> expectedEntries = entries.stream()
                 .filter(entry -> !isUploadAwaited(entry.digest()))
                 .toList();
         if (expectedEntries.isEmpty()) {
             return false;
         }
-        source.lag.expectBlobs(context.store(), expectedEntries, context.loop().readNanos() + timeoutNanos);
+        source.lag.expectBlobs(context.store(), expectedEntries, deadlineNanos);
         sourcesWithExpectedBlob.add(source);
         return true;
     }
@@ -129,7 +147,7 @@ final class LagDetector {
                 .toList();
     }
 
-    /** Whether the node lacks blobs that an answering peer lists, or cannot pull from a responsive peer that no other source replaces. */
+    /** Whether the node lacks blobs that an answering peer lists, or cannot pull from an {@code UP} peer that no other source replaces. */
     private boolean isLagging(PartitionSync sync) {
         long nowNanos = context.loop().readNanos();
         boolean hasUnreachablePeer = false;
@@ -141,7 +159,7 @@ final class LagDetector {
             if (isOverdue && !outagesByPeer.containsKey(source.nodeId)) {
                 return true;
             }
-            hasUnreachablePeer |= isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId);
+            hasUnreachablePeer |= isUnreachable(source.nodeId) && PeerHealth.isUp(context, source.nodeId);
         }
         if (!hasUnreachablePeer) {
             return lacksCompleteTail(sync);
@@ -185,13 +203,13 @@ final class LagDetector {
         // Without such a peer the set has no cover, and so counts no copy.
         return assignment.listAssignedNodeIds().stream()
                 .anyMatch(id -> id != self.id()
-                        && PeerHealth.isResponsive(context, id)
+                        && PeerHealth.isUp(context, id)
                         && CopyRule.listsMissedWrites(map, assignment, set, id));
     }
 
     private List<Source> listUsableSources(PartitionSync sync) {
         return sync.listSources().stream()
-                .filter(source -> !isUnreachable(source.nodeId) && PeerHealth.isResponsive(context, source.nodeId))
+                .filter(source -> !isUnreachable(source.nodeId) && PeerHealth.isUp(context, source.nodeId))
                 .toList();
     }
 

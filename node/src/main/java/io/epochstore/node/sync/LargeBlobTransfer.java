@@ -8,6 +8,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Content;
 import io.epochstore.node.replica.ChunkedUpload;
 import io.epochstore.store.WriteResult;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,23 +46,27 @@ final class LargeBlobTransfer {
         long offset = nextOffset;
         int length = ChunkedUpload.getChunkLength(entry.size(), offset);
         nextOffset += length;
-        route.scheduler().submit(route.partition(), length, completion -> {
+        route.scheduler().submit(route.kind(), route::computeRank, length, permit -> {
+            Runnable completion = permit::release;
             if (isFinished || !route.isStorable(entry)) {
                 route.scheduler().refundBytes(length);
                 completion.run();
                 abort(WriteResult.OK);
                 return;
             }
-            route.sendRequest(new Read(0, entry.digest(), offset, length, false, 0, true), response -> {
-                if (response instanceof Content content && content.payload().getLength() == length && !isFinished) {
-                    writeChunk(offset, content.payload(), completion);
-                } else {
-                    // After a timeout, the content may still be in transit.
-                    route.scheduler().refundBytes(reportsMissingCopy(response) ? length : 0);
-                    completion.run();
-                    abort(WriteResult.OK);
-                }
-            });
+            TransferRoute.sendRequest(
+                    List.of(route), new Read(0, entry.digest(), offset, length, false, 0, true), response -> {
+                        if (response instanceof Content content
+                                && content.payload().getLength() == length
+                                && !isFinished) {
+                            writeChunk(offset, content.payload(), completion);
+                        } else {
+                            // After a timeout, the content may still be in transit.
+                            route.scheduler().refundBytes(reportsMissingCopy(response) ? length : 0);
+                            completion.run();
+                            abort(WriteResult.OK);
+                        }
+                    });
         });
     }
 

@@ -52,7 +52,7 @@ final class LogPoller {
                         .add(source);
             }
         }
-        sourcesByPeer.keySet().removeIf(peerId -> !PeerHealth.isResponsive(context, peerId));
+        sourcesByPeer.keySet().removeIf(peerId -> !PeerHealth.isUp(context, peerId));
         List<List<Source>> cycle = new ArrayList<>();
         for (List<Source> sources : sourcesByPeer.values()) {
             for (int start = 0; start < sources.size(); start += LogPuller.MAX_CURSORS_PER_PULL) {

@@ -25,6 +25,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -50,10 +51,19 @@ final class LogPuller {
     /** A page that lacks more blobs than this needs one of the {@link BackfillSlots}. */
     private static final int MAX_LACKING_WITHOUT_SLOT = 64;
 
-    /** The pulls from one node. At most one is in flight. */
+    /** A pull waits for its source's next commit, so a slow source needs several at once to list writes as fast as it takes them. */
+    private static final int MAX_ACTIVE_PULLS_PER_PEER = 4;
+
+    /** The pulls from one node. A further one is in flight only while a whole batch of cursors waits. */
     private static final class Peer {
         final Set<Source> queue = new LinkedHashSet<>();
-        boolean isBusy;
+
+        /** The pulls that are scheduled or in flight. */
+        int activeCount;
+
+        /** Follows the number of cursors that the source's limit of entries leaves room for. */
+        int batchSize = MAX_CURSORS_PER_PULL;
+
         int failureCount;
     }
 
@@ -64,7 +74,12 @@ final class LogPuller {
     private final Runnable reportListener;
     private final Map<Integer, PartitionSync> partitions = new TreeMap<>();
     private final Map<Integer, Peer> peers = new HashMap<>();
-    private final BackfillSlots slots = new BackfillSlots();
+    private final BackfillSlots backfillSlots = new BackfillSlots();
+
+    /** For the partitions that only have a backlog of third copies, which must not wait for a backfill. */
+    private final BackfillSlots backlogSlots = new BackfillSlots();
+
+    private boolean isSlotAssignmentScheduled;
     private long incarnation;
     private boolean isFollowingMap;
 
@@ -117,6 +132,9 @@ final class LogPuller {
 
     void requestPull(Source source) {
         source.needsPull = true;
+        if (source.requestNanos.isEmpty()) {
+            source.requestNanos = OptionalLong.of(context.loop().readNanos());
+        }
         enqueue(source);
     }
 
@@ -131,7 +149,7 @@ final class LogPuller {
 
     private void removePartition(PartitionSync sync) {
         sync.cancel();
-        slots.removeCandidate(sync);
+        getSlots(sync).removeCandidate(sync);
         partitions.remove(sync.partition);
     }
 
@@ -151,15 +169,19 @@ final class LogPuller {
                 PartitionSync sync = partitions.computeIfAbsent(
                         partition,
                         key -> new PartitionSync(partition, view.getSelf().id(), map.getAssignment(partition)));
+                BackfillSlots oldSlots = getSlots(sync);
                 if (sync.update(map, context.loop().readNanos())) {
                     context.store().retainCursors(partition, sync::needsCursor);
-                    slots.refreshPriority(sync);
+                    if (!oldSlots.equals(getSlots(sync))) {
+                        oldSlots.removeCandidate(sync);
+                    }
+                    getSlots(sync).refreshPriority(sync);
                     changed.add(sync);
                 }
                 if (isNew
                         && sync.isCatchingUp()
                         && context.store().getLogEnd(partition).equals(LogPosition.START)) {
-                    slots.addCandidate(sync);
+                    backfillSlots.addCandidate(sync);
                 }
             }
         });
@@ -221,23 +243,43 @@ final class LogPuller {
                                 set.contains(self.id()) && assignment.getSyncedEpoch(self.id()) < set.endEpoch());
     }
 
+    private BackfillSlots getSlots(PartitionSync sync) {
+        return sync.isCatchingUp() ? backfillSlots : backlogSlots;
+    }
+
     private void assignSlots() {
+        assignSlots(backfillSlots);
+        assignSlots(backlogSlots);
+    }
+
+    private void assignSlots(BackfillSlots slots) {
         slots.assignSlots().forEach(sync -> sync.listSources().forEach(this::enqueue));
+    }
+
+    /** One answer can end hundreds of small partitions, and an assignment visits every holder. */
+    private void scheduleSlotAssignment() {
+        if (!isSlotAssignmentScheduled) {
+            isSlotAssignmentScheduled = true;
+            context.loop().execute(() -> {
+                isSlotAssignmentScheduled = false;
+                assignSlots();
+            });
+        }
     }
 
     private boolean isPullable(Source source) {
         return source.needsPull
                 && !source.isBusy
                 && !source.isCancelled()
-                && (source.runsBesideBackfill() || !slots.isWaiting(source.owner));
+                && (source.runsBesideBackfill() || !getSlots(source.owner).isWaiting(source.owner));
     }
 
     private void enqueue(Source source) {
         if (isPullable(source)) {
             Peer peer = peers.computeIfAbsent(source.nodeId, nodeId -> new Peer());
             peer.queue.add(source);
-            if (!peer.isBusy) {
-                peer.isBusy = true;
+            if (peer.activeCount == 0) {
+                peer.activeCount++;
                 context.loop().schedule(choosePullDelayNanos(), () -> sendPull(source.nodeId, peer));
             }
         }
@@ -264,19 +306,21 @@ final class LogPuller {
 
     private void sendPull(int peerId, Peer peer) {
         List<Source> batch = new ArrayList<>();
-        for (Iterator<Source> queued = peer.queue.iterator();
-                queued.hasNext() && batch.size() < MAX_CURSORS_PER_PULL; ) {
+        for (Iterator<Source> queued = peer.queue.iterator(); queued.hasNext() && batch.size() < peer.batchSize; ) {
             Source source = queued.next();
             queued.remove();
             if (isPullable(source)) {
                 source.needsPull = false;
                 source.isBusy = true;
+                lagDetector.recordPull(source);
                 batch.add(source);
             }
         }
         if (batch.isEmpty()) {
-            peers.remove(peerId);
-            lagDetector.clearFailedPulls(peerId);
+            if (--peer.activeCount == 0) {
+                peers.remove(peerId);
+                lagDetector.clearFailedPulls(peerId);
+            }
             return;
         }
         ClusterMap map = context.view().getMap();
@@ -291,14 +335,39 @@ final class LogPuller {
                 for (int index = 0; index < batch.size(); index++) {
                     handlePage(batch.get(index), answer, answer.pages().get(index));
                 }
-                sendPull(peerId, peer);
+                peer.batchSize = computeBatchSize(peer.batchSize, answer.pages());
+                continuePulls(peerId, peer);
             } else {
-                lagDetector.recordFailedPull(peerId);
+                lagDetector.recordFailedPull(peerId, batch);
                 long delayNanos = chooseRetryDelayNanos(peer.failureCount++);
                 batch.forEach(source -> finishPull(source, true));
-                context.loop().schedule(delayNanos, () -> sendPull(peerId, peer));
+                if (peer.activeCount > 1) {
+                    peer.activeCount--;
+                } else {
+                    context.loop().schedule(delayNanos, () -> sendPull(peerId, peer));
+                }
             }
         });
+    }
+
+    /** A page that is empty but not the log's end shows that the answer had no room for it. */
+    private static int computeBatchSize(int batchSize, List<LogPage> pages) {
+        int servedCount = (int) pages.stream()
+                .filter(page -> page.isAtEnd() || !page.entries().isEmpty())
+                .count();
+        return Math.clamp(servedCount < pages.size() ? servedCount : 2 * batchSize, 2, MAX_CURSORS_PER_PULL);
+    }
+
+    private void continuePulls(int peerId, Peer peer) {
+        if (peer.activeCount > 1 && peer.queue.size() < peer.batchSize) {
+            peer.activeCount--;
+            return;
+        }
+        sendPull(peerId, peer);
+        while (peer.activeCount < MAX_ACTIVE_PULLS_PER_PEER && peer.queue.size() >= peer.batchSize) {
+            peer.activeCount++;
+            sendPull(peerId, peer);
+        }
     }
 
     private Cursor createCursor(Source source) {
@@ -325,17 +394,19 @@ final class LogPuller {
             completePage(source, answer, page, true);
             return;
         }
-        lagDetector.recordQueuedBlobs(source, lacking);
+        lagDetector.recordQueuedBlobs(source, lacking, page.isAtEnd());
         if (!source.runsBesideBackfill() && isBulk(sync, lacking)) {
-            slots.addBulkCandidate(sync);
-            assignSlots();
+            source.hasReachedEnd = false;
+            BackfillSlots slots = getSlots(sync);
+            slots.addBulkCandidate(sync, computeSlotShare(page, lacking));
+            assignSlots(slots);
             if (slots.isWaiting(sync)) {
                 finishPull(source, true);
                 return;
             }
         }
         BlobSource firstSource = BlobSource.findNode(context.view().getMap(), source.nodeId);
-        fetcher.fetchBlobs(sync.partition, lacking, firstSource, source.isBackfill(), () -> {
+        fetcher.fetchBlobs(sync.partition, lacking, firstSource, source.getTransferKind(), () -> {
             if (!source.isCancelled()) {
                 List<LogPage.Entry> unfetched = fetcher.listLacking(lacking);
                 lagDetector.recordUnfetchedBlobs(source, unfetched);
@@ -344,10 +415,17 @@ final class LogPuller {
         });
     }
 
+    private static double computeSlotShare(LogPage page, List<LogPage.Entry> lacking) {
+        double blobShare = (double) lacking.size() / LogServer.MAX_PAGE_ENTRIES;
+        double byteShare =
+                (double) lacking.stream().mapToLong(LogPage.Entry::size).sum() / Limits.CHUNK_BYTES;
+        return page.isAtEnd() ? Math.min(1, Math.max(blobShare, byteShare)) : 1;
+    }
+
     /** A few large blobs count only in a partition that is being backfilled, since third copies must not wait for a slot. */
     private boolean isBulk(PartitionSync sync, List<LogPage.Entry> lacking) {
         return lacking.size() > MAX_LACKING_WITHOUT_SLOT
-                || (slots.isCandidate(sync)
+                || (getSlots(sync).isCandidate(sync)
                         && lacking.stream().mapToLong(LogPage.Entry::size).sum() > Limits.MAX_INLINE_BYTES);
     }
 
@@ -361,6 +439,7 @@ final class LogPuller {
         } else {
             context.store().setCursor(sync.partition, source.nodeId, page.lastPosition());
         }
+        source.hasReachedEnd = page.isAtEnd();
         boolean isUpToDate = page.isAtEnd() && lagDetector.tryRecordLogEnd(source);
         if (page.isAtEnd() && source.hasGap) {
             scheduleGapRetry(source);
@@ -399,17 +478,22 @@ final class LogPuller {
     }
 
     private void releaseIdleSlot(PartitionSync sync) {
-        if (sync.listSources().stream().noneMatch(this::isProgressing) && slots.removeCandidate(sync)) {
-            assignSlots();
+        BackfillSlots slots = getSlots(sync);
+        if (slots.isCandidate(sync) && sync.listSources().stream().noneMatch(this::isProgressing)) {
+            slots.removeCandidate(sync);
+            scheduleSlotAssignment();
             sync.listSources().forEach(this::enqueue);
         }
     }
 
-    /** Whether {@code source} has work left, and a peer that answers. Only that justifies a backfill slot. */
+    /** Whether {@code source} has yet to reach the end of its log, and has a peer that answers. Only that justifies a backfill slot. */
     private boolean isProgressing(Source source) {
         Peer peer = peers.get(source.nodeId);
         boolean isAnswering =
                 (peer == null || peer.failureCount == 0) && !context.suspicion().isRpcSuspected(source.nodeId);
-        return (source.isBusy || source.needsPull) && isAnswering && !source.runsBesideBackfill();
+        return (source.isBusy || source.needsPull)
+                && !source.hasReachedEnd
+                && isAnswering
+                && !source.runsBesideBackfill();
     }
 }

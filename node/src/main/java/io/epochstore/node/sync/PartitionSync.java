@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -49,6 +50,15 @@ final class PartitionSync {
         boolean isBusy;
 
         boolean hasReceivedPage;
+
+        /** Whether the last completed page was the end of the log, so that only new writes remain. */
+        boolean hasReachedEnd;
+
+        /** Whether an announcement or a poll awaits its pull, and since when. */
+        OptionalLong requestNanos = OptionalLong.empty();
+
+        /** Since when the log may have had entries that this node has yet to fetch. Empty from a page at its end to the next pull. */
+        OptionalLong backlogStartNanos = OptionalLong.empty();
 
         /** When the latest page arrived. */
         long pageArrivalNanos;
@@ -96,6 +106,13 @@ final class PartitionSync {
         /** Whether its entries are old blobs, as opposed to third copies of new writes. */
         boolean isBackfill() {
             return !isTail && owner.isCatchingUp();
+        }
+
+        TransferKind getTransferKind() {
+            if (isTail) {
+                return TransferKind.TAIL;
+            }
+            return isBackfill() ? TransferKind.BACKFILL : TransferKind.THIRD_COPY;
         }
 
         @SuppressWarnings("ReferenceEquality")

@@ -8,11 +8,14 @@ import io.epochstore.node.membership.NodeContext;
 final class PeerHealth {
     private PeerHealth() {}
 
+    /** Whether the ledger has decided that the node runs. Only its decision may excuse this node from pulling a peer. */
+    static boolean isUp(NodeContext context, int nodeId) {
+        NodeInfo node = context.view().getMap().findNode(nodeId);
+        return node != null && node.health() == NodeHealth.UP;
+    }
+
     /** Whether the node is {@code UP} and not suspected, so that it is expected to answer. */
     static boolean isResponsive(NodeContext context, int nodeId) {
-        NodeInfo node = context.view().getMap().findNode(nodeId);
-        return node != null
-                && node.health() == NodeHealth.UP
-                && !context.suspicion().isRpcSuspected(nodeId);
+        return isUp(context, nodeId) && !context.suspicion().isRpcSuspected(nodeId);
     }
 }

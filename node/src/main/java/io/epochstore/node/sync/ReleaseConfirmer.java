@@ -126,7 +126,7 @@ final class ReleaseConfirmer {
                     request.partition(),
                     fetcher.listLacking(unverified),
                     holder,
-                    isRepair,
+                    isRepair ? TransferKind.BACKFILL : TransferKind.TAIL,
                     () -> verifyCopies(unverified));
         }
 

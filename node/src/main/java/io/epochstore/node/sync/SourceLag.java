@@ -17,7 +17,7 @@ final class SourceLag {
     private boolean hasFailedInPass;
     private boolean isLagging;
 
-    /** Whether a backfill has found missing blobs in the log, and has not reached its end since. */
+    /** Whether a backfill, or a page before the last, has listed missing blobs, and no pass has reached the end of the log since. */
     private boolean hasBacklog;
 
     private long backlogDeadlineNanos;

@@ -33,7 +33,6 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -45,6 +44,9 @@ final class SyncProbe {
 
     /** How long the other peers' tails get to complete a cover, before a peer's whole log is pulled. */
     private static final long WHOLE_LOG_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+    /** A pull waits for a commit of the peer, and its blobs for one of this node. One after another, the pulls of thousands of partitions would time out. */
+    private static final int MAX_ACTIVE_PULLS_PER_PEER = 32;
 
     /** The position in one peer's log, which lists the writes of {@code firstEpoch} and later epochs from where the probe began. */
     private record Pull(Cursor cursor, long firstEpoch) {
@@ -90,14 +92,14 @@ final class SyncProbe {
         view.awaitEpoch(request.epoch(), () -> {
             if (view.isAtLeast(request.epoch())) {
                 new SyncProbe(context, fetcher, assignedPartitions.getSetStarts(), responder)
-                        .startPulls(request, forwarder.streamPendingPartitions().collect(Collectors.toSet()));
+                        .startPulls(request, forwarder::isForwarded);
             } else {
                 responder.accept(view.createLagFailure(request.epoch()));
             }
         });
     }
 
-    private void startPulls(SyncPartitions request, Set<Integer> unforwardedPartitions) {
+    private void startPulls(SyncPartitions request, IntPredicate isForwarded) {
         Map<Integer, Queue<Pull>> pullsByPeerId = new TreeMap<>();
         for (int partition : request.partitions()) {
             if (partition < 0
@@ -111,7 +113,7 @@ final class SyncProbe {
                 // The substitute stores the writes that this node has missed. The leader must know that from its own
                 // map.
                 pulledLogsByPartition.remove(partition);
-                if (map.epoch() == request.epoch() && !unforwardedPartitions.contains(partition)) {
+                if (map.epoch() == request.epoch() && isForwarded.test(partition)) {
                     syncedPartitions.add(partition);
                 }
                 continue;
@@ -125,7 +127,7 @@ final class SyncProbe {
             }
         }
         pullsByPeerId.remove(self.id());
-        pullsByPeerId.forEach(this::sendPull);
+        pullsByPeerId.forEach(this::sendPulls);
         context.loop()
                 .schedule(pulledLogsByPartition.isEmpty() ? 0 : SyncPartitions.SYNC_TIMEOUT_NANOS, this::sendResponse);
     }
@@ -159,14 +161,24 @@ final class SyncProbe {
         return map.getAssignment(partition).listSets().stream().filter(set -> set.contains(self.id()));
     }
 
+    /** Each {@link #sendPull} continues until {@code queue} is empty. */
+    private void sendPulls(int peerId, Queue<Pull> queue) {
+        for (int count = 0; count < MAX_ACTIVE_PULLS_PER_PEER && !queue.isEmpty(); count++) {
+            sendPull(peerId, queue);
+        }
+    }
+
     private void sendPull(int peerId, Queue<Pull> queue) {
-        queue.removeIf(pull -> !pulledLogsByPartition.containsKey(pull.getPartition()));
-        if (isFinished || queue.isEmpty()) {
+        List<Pull> pulls = new ArrayList<>();
+        while (!isFinished && !queue.isEmpty() && pulls.size() < LogPuller.MAX_CURSORS_PER_PULL) {
+            Pull pull = queue.remove();
+            if (pulledLogsByPartition.containsKey(pull.getPartition())) {
+                pulls.add(pull);
+            }
+        }
+        if (pulls.isEmpty()) {
             return;
         }
-        List<Pull> pulls = Stream.generate(queue::remove)
-                .limit(Math.min(queue.size(), LogPuller.MAX_CURSORS_PER_PULL))
-                .toList();
         NodeInfo peer = map.getNode(peerId);
         var request = new PullLogs(
                 map.epoch(), self.id(), pulls.stream().map(Pull::cursor).toList());
@@ -229,9 +241,10 @@ final class SyncProbe {
         if (lacking.isEmpty()) {
             completePage.run();
         } else {
-            boolean isRepair =
-                    !cursor.isTailOnly() && !CopyRule.holdsEndedSets(map, map.getAssignment(partition), self.id());
-            fetcher.fetchBlobs(partition, lacking, BlobSource.findNode(map, peerId), isRepair, completePage);
+            boolean holdsEndedSets = CopyRule.holdsEndedSets(map, map.getAssignment(partition), self.id());
+            TransferKind wholeLogKind = holdsEndedSets ? TransferKind.THIRD_COPY : TransferKind.BACKFILL;
+            TransferKind kind = cursor.isTailOnly() ? TransferKind.TAIL : wholeLogKind;
+            fetcher.fetchBlobs(partition, lacking, BlobSource.findNode(map, peerId), kind, completePage);
         }
     }
 
@@ -243,7 +256,7 @@ final class SyncProbe {
             context.loop()
                     .schedule(
                             WHOLE_LOG_DELAY_NANOS,
-                            () -> sendPull(peerId, Objects.requireNonNull(wholeLogPullsByPeerId.remove(peerId))));
+                            () -> sendPulls(peerId, Objects.requireNonNull(wholeLogPullsByPeerId.remove(peerId))));
         }
         pulls.add(createPull(partition, peerId, false));
     }

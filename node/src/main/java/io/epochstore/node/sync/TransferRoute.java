@@ -1,6 +1,7 @@
 package io.epochstore.node.sync;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.LogPage;
@@ -10,6 +11,7 @@ import io.epochstore.core.runtime.Lane;
 import io.epochstore.node.membership.LocalView;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.store.index.CopyState;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -18,6 +20,7 @@ record TransferRoute(
         NodeContext context,
         TransferScheduler scheduler,
         int partition,
+        TransferKind kind,
         BlobSource source,
         BlobFetcher.Observer observer) {
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -41,6 +44,11 @@ record TransferRoute(
         return isStorable(context, partition, entry);
     }
 
+    int computeRank() {
+        ClusterMap map = context.view().getMap();
+        return SyncRank.computeRank(map, map.getAssignment(partition));
+    }
+
     /** Has the source verify a copy whose content did not match {@code digest}. */
     void reportDamage(Digest digest) {
         context.transport()
@@ -52,11 +60,14 @@ record TransferRoute(
                         _ -> {});
     }
 
-    void sendRequest(Request request, Consumer<Response> handler) {
-        observer.recordRequest(source);
+    /** Sends {@code request} for all of {@code routes}, which have one source. */
+    static void sendRequest(List<TransferRoute> routes, Request request, Consumer<Response> handler) {
+        NodeContext context = routes.getFirst().context;
+        BlobSource source = routes.getFirst().source;
+        routes.forEach(route -> route.observer.recordRequest(source));
         context.transport().sendRequest(source.endpoint(), Lane.BULK, request, TIMEOUT_NANOS, response -> {
             if (response instanceof Response.Failure failure && failure.code() != ErrorCode.DAMAGED_COPY) {
-                observer.recordSourceFailure(source);
+                routes.forEach(route -> route.observer.recordSourceFailure(source));
             }
             handler.accept(response);
         });

@@ -1,41 +1,140 @@
 package io.epochstore.node.sync;
 
+import io.epochstore.core.Limits;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.function.IntUnaryOperator;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
-/** Starts blob transfers in order of {@link SyncRank}, within a concurrency limit and the {@link RepairThrottle}. */
+/**
+ * Starts blob transfers within the {@link RepairThrottle}. Each {@link TransferKind} has a queue, in order of {@link SyncRank}.
+ * Those that wait get equal bytes, so none starves another. See {@code journal/sync-under-steady-writes.md}.
+ */
 final class TransferScheduler {
-    private static final int MAX_ACTIVE_TRANSFERS = 16;
+    /** Limits a queue's transfers that wait for their source. Those that wait for the disk share its commits, and count only by their bytes. */
+    private static final int MAX_ACTIVE_REQUESTS = 16;
 
-    /** Receives the action that it must run, once, when it has ended. */
+    private static final long MAX_ACTIVE_BYTES = 16L * Limits.CHUNK_BYTES;
+
+    /** What a transfer counts as at least, for the memory and the CPU time of its request. */
+    private static final long MIN_CHARGED_BYTES = 16 << 10;
+
+    /** Work whose rank and size may change until it starts. */
     interface Transfer {
-        void start(Runnable completion);
+        int computeRank();
+
+        long getByteCount();
+
+        void start(Permit permit);
     }
 
-    private record Entry(int partition, int rank, long sequence, long byteCount, Transfer transfer) {}
+    /** A started transfer's share of the limits. */
+    final class Permit {
+        private final TransferQueue queue;
+        private final long byteCount;
+        private boolean isRequestActive = true;
+
+        private Permit(TransferQueue queue, long byteCount) {
+            this.queue = queue;
+            this.byteCount = byteCount;
+            queue.activeRequestCount++;
+            queue.activeBytes += getActiveBytes();
+        }
+
+        /** Records that the content has arrived, and only waits for the disk. */
+        void recordArrival() {
+            if (isRequestActive) {
+                isRequestActive = false;
+                queue.activeRequestCount--;
+                scheduleDispatch(0);
+            }
+        }
+
+        /** Must be called once, when the transfer has ended. */
+        void release() {
+            recordArrival();
+            queue.activeBytes -= getActiveBytes();
+            throttle.recordDelivery(byteCount);
+            scheduleDispatch(0);
+        }
+
+        /** A larger verification reads one chunk at a time. */
+        private long getActiveBytes() {
+            return Math.clamp(byteCount, MIN_CHARGED_BYTES, Limits.CHUNK_BYTES);
+        }
+    }
+
+    private record Entry(int rank, long sequence, Transfer transfer) {}
+
+    private record FixedTransfer(IntSupplier rank, long byteCount, Consumer<Permit> action) implements Transfer {
+        @Override
+        public int computeRank() {
+            return rank.getAsInt();
+        }
+
+        @Override
+        public long getByteCount() {
+            return byteCount;
+        }
+
+        @Override
+        public void start(Permit permit) {
+            action.accept(permit);
+        }
+    }
+
+    private static final class TransferQueue {
+        final Queue<Entry> entries =
+                new PriorityQueue<>(Comparator.comparingInt(Entry::rank).thenComparingLong(Entry::sequence));
+        int activeRequestCount;
+        long activeBytes;
+
+        /** The bytes that the queue has started, raised to the others' while it was idle. The lowest goes next. */
+        long startedBytes;
+
+        boolean canStartTransfer() {
+            return !entries.isEmpty() && activeRequestCount < MAX_ACTIVE_REQUESTS && activeBytes < MAX_ACTIVE_BYTES;
+        }
+
+        void refreshPriorities() {
+            List<Entry> oldEntries = List.copyOf(entries);
+            entries.clear();
+            oldEntries.forEach(
+                    entry -> entries.add(new Entry(entry.transfer.computeRank(), entry.sequence, entry.transfer)));
+        }
+    }
 
     private final EventLoop loop;
     private final RepairThrottle throttle;
-    private final IntUnaryOperator rankByPartition;
-    private final Queue<Entry> queue =
-            new PriorityQueue<>(Comparator.comparingInt(Entry::rank).thenComparingLong(Entry::sequence));
+    private final Map<TransferKind, TransferQueue> queues = new EnumMap<>(TransferKind.class);
+
     private long nextSequence;
-    private int activeCount;
     private boolean isDispatchScheduled;
 
-    TransferScheduler(EventLoop loop, RepairThrottle throttle, IntUnaryOperator rankByPartition) {
+    TransferScheduler(EventLoop loop, RepairThrottle throttle) {
         this.loop = loop;
         this.throttle = throttle;
-        this.rankByPartition = rankByPartition;
+        for (TransferKind kind : TransferKind.values()) {
+            queues.put(kind, new TransferQueue());
+        }
     }
 
-    void submit(int partition, long byteCount, Transfer transfer) {
-        enqueue(partition, nextSequence++, byteCount, transfer);
+    void submit(TransferKind kind, Transfer transfer) {
+        Objects.requireNonNull(queues.get(kind))
+                .entries
+                .add(new Entry(transfer.computeRank(), nextSequence++, transfer));
         scheduleDispatch(0);
+    }
+
+    void submit(TransferKind kind, IntSupplier rank, long byteCount, Consumer<Permit> action) {
+        submit(kind, new FixedTransfer(rank, byteCount, action));
     }
 
     /** Returns to the throttle what a transfer was charged for, but did not move. */
@@ -43,19 +142,13 @@ final class TransferScheduler {
         throttle.refundBytes(byteCount);
     }
 
-    /** Orders the queued transfers by their partitions' present ranks, which a new map may have changed. */
+    /** Orders the queued transfers by their present ranks, which a new map may have changed. */
     void refreshPriorities() {
-        List<Entry> entries = List.copyOf(queue);
-        queue.clear();
-        entries.forEach(entry -> enqueue(entry.partition, entry.sequence, entry.byteCount, entry.transfer));
-    }
-
-    private void enqueue(int partition, long sequence, long byteCount, Transfer transfer) {
-        queue.add(new Entry(partition, rankByPartition.applyAsInt(partition), sequence, byteCount, transfer));
+        queues.values().forEach(TransferQueue::refreshPriorities);
     }
 
     private void scheduleDispatch(long delayNanos) {
-        if (!isDispatchScheduled && !queue.isEmpty()) {
+        if (!isDispatchScheduled && findNextQueue() != null) {
             isDispatchScheduled = true;
             long dueNanos = loop.readNanos() + delayNanos;
             loop.schedule(delayNanos, () -> {
@@ -67,20 +160,36 @@ final class TransferScheduler {
 
     private void dispatch() {
         isDispatchScheduled = false;
-        while (activeCount < MAX_ACTIVE_TRANSFERS && !queue.isEmpty()) {
-            Entry entry = queue.element();
-            long delayNanos = throttle.tryAcquire(entry.byteCount, SyncRank.isUrgent(entry.rank));
+        for (TransferQueue queue = findNextQueue(); queue != null; queue = findNextQueue()) {
+            Transfer transfer = queue.entries.element().transfer;
+            long byteCount = transfer.getByteCount();
+            // The queues share one rate, which must not fall to the clients' while any restores a second copy.
+            long delayNanos =
+                    throttle.tryAcquire(byteCount, queues.values().stream().anyMatch(TransferScheduler::isUrgent));
             if (delayNanos > 0) {
                 scheduleDispatch(delayNanos);
                 return;
             }
-            queue.remove();
-            activeCount++;
-            entry.transfer.start(() -> {
-                activeCount--;
-                throttle.recordDelivery(entry.byteCount);
-                scheduleDispatch(0);
-            });
+            queue.entries.remove();
+            for (TransferQueue other : queues.values()) {
+                other.startedBytes = Math.max(other.startedBytes, queue.startedBytes);
+            }
+            queue.startedBytes += byteCount;
+            transfer.start(new Permit(queue, byteCount));
         }
+    }
+
+    private @Nullable TransferQueue findNextQueue() {
+        TransferQueue next = null;
+        for (TransferQueue queue : queues.values()) {
+            if (queue.canStartTransfer() && (next == null || queue.startedBytes < next.startedBytes)) {
+                next = queue;
+            }
+        }
+        return next;
+    }
+
+    private static boolean isUrgent(TransferQueue queue) {
+        return !queue.entries.isEmpty() && SyncRank.isUrgent(queue.entries.element().rank);
     }
 }

@@ -44,9 +44,21 @@ class BackfillSlotsTest extends SyncTestBase {
         slots.assignSlots().forEach(slots::removeCandidate);
         assertThat(slots.assignSlots()).hasSize(2 * SLOT_COUNT);
 
-        slots.addBulkCandidate(partitions.get(SLOT_COUNT));
+        slots.addBulkCandidate(partitions.get(SLOT_COUNT), 1);
         assertThat(slots.assignSlots()).hasSize(SLOT_COUNT);
         slots.removeCandidate(partitions.get(SLOT_COUNT));
+        assertThat(slots.assignSlots()).hasSize(SLOT_COUNT);
+    }
+
+    @Test
+    void partitionsWithPartialPagesShareASlot() {
+        List<PartitionSync> partitions = addCandidates(100);
+
+        slots.addBulkCandidate(partitions.getFirst(), 0.25);
+        assertThat(slots.assignSlots()).hasSize(4 * SLOT_COUNT);
+
+        slots.addBulkCandidate(partitions.get(1), 1);
+        slots.addBulkCandidate(partitions.get(1), 0.25);
         assertThat(slots.assignSlots()).hasSize(SLOT_COUNT);
     }
 

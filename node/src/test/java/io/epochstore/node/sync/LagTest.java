@@ -100,6 +100,37 @@ class LagTest extends SyncTestBase {
         waitUntil(() -> !isLagging(2));
     }
 
+    /** Each page takes 6 s, and all of them a minute. */
+    @Test
+    void nodeLagsWhileItFetchesABacklogOfManyPages() {
+        setFetchRate(40_000);
+        List<Digest> digests = appendBlobs(2500, 1000, 0, 1);
+        runSeconds(19);
+
+        for (int second = 0; second < 30; second++) {
+            assertThat(holds(2, digests.getLast())).isFalse();
+            assertThat(isLagging(2)).isTrue();
+            runSeconds(1);
+        }
+
+        waitUntil(() -> !isLagging(2));
+        assertThat(digests).allMatch(digest -> holds(2, digest));
+    }
+
+    /** The first page takes 12 s, and the second, which is the last, as long. */
+    @Test
+    void timeoutOfAMissedWriteIncludesItsWaitForAnEarlierPage() {
+        setFetchRate(100_000);
+        appendBlobs(7, 200_000, 0, 1);
+        runSeconds(3);
+        List<Digest> digests = appendBlobs(6, 200_000, 0, 1);
+
+        runSeconds(19);
+
+        assertThat(holds(2, digests.getLast())).isFalse();
+        assertThat(isLagging(2)).isTrue();
+    }
+
     @Test
     void leavingMemberFetchesTheWriteThatItMissed() {
         appendBlobs(1, 64, 0, 1, 2);

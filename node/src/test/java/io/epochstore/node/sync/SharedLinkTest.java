@@ -21,7 +21,7 @@ class SharedLinkTest {
     private final Scheduler simulation = new Scheduler(1);
     private final EventLoop loop = simulation.createLoop();
     private final RepairThrottle throttle = new RepairThrottle(loop, new LocalView(loop));
-    private final TransferScheduler transfers = new TransferScheduler(loop, throttle, _ -> 3);
+    private final TransferScheduler transfers = new TransferScheduler(loop, throttle);
     private final List<Long> clientDelaysNanos = new ArrayList<>();
     private double linkBytesPerNano;
     private long linkIdleNanos = loop.readNanos();
@@ -50,14 +50,14 @@ class SharedLinkTest {
     }
 
     private void submitFetch() {
-        transfers.submit(0, CHUNK_BYTES, completion -> {
+        transfers.submit(TransferKind.BACKFILL, () -> 3, CHUNK_BYTES, permit -> {
             if (throttle.startNetworkSample()) {
                 long roundTripNanos = transmitBytes(0) + MILLISECOND_NANOS / 5;
                 loop.schedule(roundTripNanos, () -> throttle.recordRoundTrip(1, roundTripNanos));
             }
             loop.schedule(transmitBytes(CHUNK_BYTES), () -> {
                 fetchedBytes += CHUNK_BYTES;
-                completion.run();
+                permit.release();
                 submitFetch();
             });
         });

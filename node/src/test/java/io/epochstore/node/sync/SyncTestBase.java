@@ -119,6 +119,12 @@ abstract class SyncTestBase extends NodeTestBase {
         runSeconds(1);
     }
 
+    /** Sets the ledger's budget, which replaces {@code repair_node_rate} for fetches. */
+    void setFetchRate(long bytesPerSecond) {
+        ledger.repairBytesPerSecond = bytesPerSecond;
+        runSeconds(2);
+    }
+
     void declareLoss() {
         long epoch = ledger.getEpoch() + 1;
         ledger.publishDelta(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.SyncRequest.FetchBlobs;
 import io.epochstore.core.message.SyncRequest.PullLogs;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.settings.Settings;
@@ -14,6 +15,7 @@ import io.epochstore.simulator.cluster.Environment;
 import io.epochstore.simulator.cluster.StorageMachine;
 import io.epochstore.simulator.driver.Client;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -55,7 +57,11 @@ class BackfillTest {
                 .filter(oldMembers::contains)
                 .forEach(peer -> cluster.getMachine(peer.name()).restart());
         removeFilter.run();
+        // The member continues its tails, and would have these blobs before status is read.
+        Runnable removeFetchFilter = environment.addFilter((_, _, message) ->
+                message instanceof FetchBlobs fetch && !Collections.disjoint(fetch.digests(), digests));
         environment.scheduler.runFor(Duration.ofSeconds(25));
+        environment.scheduler.schedule(Duration.ofSeconds(5).toNanos(), removeFetchFilter);
 
         assertStatusShowsMissingCopyUntilFetched(digests);
     }

@@ -42,7 +42,10 @@ enum SeededDefect {
     NO_BACKFILL_FOR_THIRD_COPY("ledger.planner.Planner", "new Backfill(layout, selector, plan).planThirdCopies();", ""),
     FAILED_SUBSTITUTE_NOT_REPAIRED(
             new SourcePatch("ledger.planner.Backfill", "slots.length > 0", "false"),
-            new SourcePatch("node.sync.MissedWriteForwarder", "!knownPasses.contains(pass)", "knownPasses.isEmpty()")),
+            new SourcePatch(
+                    "node.sync.MissedWriteForwarder",
+                    "progressByPass.put(pass, progress);",
+                    "if (knownPasses.isEmpty() || knownPasses.containsKey(pass)) progressByPass.put(pass, progress);")),
     NO_BACKFILL_FOR_DECLARED_DIGEST("ledger.planner.Backfill", "declaredPartitions.contains(partition) ||", ""),
     EVERY_LIVE_HOME_IS_A_COPY("ledger.planner.Backfill", ".filter(this::canCatchUp)", ""),
     NO_BACKFILL_FOR_MAINTENANCE(
@@ -56,8 +59,8 @@ enum SeededDefect {
             new SourcePatch("node.sync.TailStarts", "!stored.equals(LogPosition.START)", "false"),
             new SourcePatch(
                     "node.sync.MissedWriteForwarder",
-                    "new Pass(partition, current.startEpoch(),",
-                    "new Pass(partition, set.endEpoch(),")),
+                    "new Pass(partition, assignment.current().startEpoch(),",
+                    "new Pass(partition, assignment.previous().getFirst().endEpoch(),")),
     SUBSTITUTE_IGNORES_OTHER_SUBSTITUTES("node.sync.TailStarts", "|| assignment.isDeferred(nodeId)", ""),
     SUBSTITUTE_SKIPS_FAILED_FETCH(
             "node.sync.LogPuller", "|= !holdsEveryBlob", "|= !holdsEveryBlob && !sync.isDeferred()"),
