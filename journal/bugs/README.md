@@ -308,6 +308,18 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## HTTP, gRPC and Git LFS
 
+- [limited-token-fills-disks-by-spool](limited-token-fills-disks-by-spool.md)
+- [absent-blobs-overflow-batch-read](absent-blobs-overflow-batch-read.md)
+- [tree-revalidates-purged-file](tree-revalidates-purged-file.md)
+- [rclone-fails-on-colon-in-tree](rclone-fails-on-colon-in-tree.md)
+- [large-directories-fail-tree-reads](large-directories-fail-tree-reads.md)
+- [tree-listings-stall-other-requests](tree-listings-stall-other-requests.md)
+- [expired-checks-block-downloads](expired-checks-block-downloads.md)
+- [abandoned-grpc-writes-block-small-requests](abandoned-grpc-writes-block-small-requests.md)
+- [empty-grpc-messages-exhaust-heap](empty-grpc-messages-exhaust-heap.md)
+- [tree-links-exhaust-heap](tree-links-exhaust-heap.md)
+- [lfs-objects-expire-under-retention](lfs-objects-expire-under-retention.md)
+- [slow-duplicate-upload-confirms-ended-blob](slow-duplicate-upload-confirms-ended-blob.md)
 - [anonymous-bodies-block-admin-changes](anonymous-bodies-block-admin-changes.md)
 - [cancelled-grpc-calls-close-connection](cancelled-grpc-calls-close-connection.md)
 - [connections-exhaust-descriptors](connections-exhaust-descriptors.md)

@@ -8,6 +8,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -158,6 +159,17 @@ public final class ProtocolClient {
     public void exchangeWriteAge(Digest digest, Duration age, Consumer<Duration> callback) {
         int ageMillis = Math.clamp(age.toMillis(), 0, Integer.MAX_VALUE);
         new WriteAgeQuery(callback).start(context, new BlobRequest.ExchangeWriteAge(digest, ageMillis));
+    }
+
+    /** Whether the known map has fewer active nodes with space than a write needs. */
+    public boolean isClusterFull() {
+        ClusterMap map = context.router.findMap();
+        return map != null
+                && map.nodes().stream()
+                                .filter(node -> node.state() == NodeState.ACTIVE && !node.isFull())
+                                .count()
+                        < ReplicaSet.SIZE - 1
+                && map.nodes().stream().anyMatch(NodeInfo::isFull);
     }
 
     /**

@@ -135,8 +135,7 @@ final class CallDispatcher {
     void adoptCall(GrpcCall.Context context) {
         StarvationGuard.SHARED.recordTransfer();
         callCount.incrementAndGet();
-        context.stream().setCallLoop(config.loop());
-        config.loop().execute(() -> {
+        context.stream().moveCall(config.loop(), () -> {
             PendingCall<?, ?> pendingCall =
                     createCall(Objects.requireNonNull(methodsByPath.get(context.path())), context);
             if (config.budget().isOvercommitted()) {

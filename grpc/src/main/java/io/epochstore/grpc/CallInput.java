@@ -30,6 +30,10 @@ final class CallInput {
         return Math.max(queuedBytes, Math.max(reservedWindowBytes, getAcceptedBytes()));
     }
 
+    long getQueuedBytes() {
+        return queuedBytes;
+    }
+
     boolean isEmpty() {
         return messages.isEmpty();
     }

@@ -8,7 +8,7 @@ import io.epochstore.core.admission.Priority;
 /** What one call holds of its loop's budget. It is released when the transport and all work of the call have ended. */
 final class CallMemory {
     /** Covers the objects of an HTTP/2 stream and its call. */
-    private static final int CALL_BYTES = 2 << 10;
+    static final int CALL_BYTES = 2 << 10;
 
     /** Memory that the client fills, and for which it therefore cannot wait. */
     private final MemoryAccount inputAccount;

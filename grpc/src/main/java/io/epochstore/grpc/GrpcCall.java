@@ -100,6 +100,7 @@ public final class GrpcCall<R> {
      *
      * @return true if the handler must stop, since this call has ended and a bulk loop's handler gets its messages; false if this is a bulk
      *     loop already, or the server has none
+     * @throws StatusRuntimeException if the calls that wait for the bulk loops hold too much memory
      */
     public boolean moveToBulkLoop() {
         if (isEnded) {
@@ -112,6 +113,7 @@ public final class GrpcCall<R> {
         if (!input.isAtStart()) {
             input.restoreFirstMessage(Objects.requireNonNull(firstMessage));
         }
+        stream.reserveMove(target.getLoop(), CallMemory.CALL_BYTES + input.getQueuedBytes());
         stopWork();
         handleClose();
         target.adoptCall(context);

@@ -20,6 +20,7 @@ final class ServerStream implements MessageAssembler.Listener {
     private final int id;
     private final GrpcConnection connection;
     private final ConnectionOutput output;
+    private final MemoryBudget budget;
     private final MessageAssembler assembler;
     private final Deque<ByteBuf> pendingData = new ArrayDeque<>(2);
 
@@ -29,9 +30,13 @@ final class ServerStream implements MessageAssembler.Listener {
     /** Null while the call is on the connection's loop. */
     private @Nullable EventLoop callLoop;
 
+    /** Null while the call is on the connection's loop. */
+    private @Nullable HandoffMemory handoffMemory;
+
     private Runnable closeListener = () -> {};
     private volatile long receivedBytes;
     private long receiveWindowBytes = GrpcLimits.INITIAL_WINDOW_BYTES;
+    private long messageOffset;
     private long sendWindowBytes;
     private int pendingBytes;
     private @Nullable Runnable writtenCallback;
@@ -45,6 +50,7 @@ final class ServerStream implements MessageAssembler.Listener {
     ServerStream(int id, GrpcConnection connection, MemoryBudget budget, long sendWindowBytes) {
         this.id = id;
         this.connection = connection;
+        this.budget = budget;
         this.sendWindowBytes = sendWindowBytes;
         output = connection.getOutput();
         assembler = new MessageAssembler(budget, this);
@@ -64,9 +70,18 @@ final class ServerStream implements MessageAssembler.Listener {
         call = newCall;
     }
 
-    /** Passes all further events to {@code loop}, which has a task that calls {@link #setCall}. */
-    void setCallLoop(EventLoop loop) {
+    /** Charges the {@code byteCount} that the call takes to {@code loop}, or throws {@link StatusRuntimeException}. */
+    void reserveMove(EventLoop loop, long byteCount) {
+        var memory = new HandoffMemory(budget, connection.getLoop(), loop);
+        memory.reserveBytes(byteCount);
+        handoffMemory = memory;
+    }
+
+    /** Follows {@link #reserveMove}. Runs {@code task}, which calls {@link #setCall}, on {@code loop}, and passes all further events there. */
+    void moveCall(EventLoop loop, Runnable task) {
         callLoop = loop;
+        loop.execute(task);
+        Objects.requireNonNull(handoffMemory).scheduleRelease();
     }
 
     /** Has {@code listener} run once the connection holds nothing of this stream. */
@@ -112,7 +127,17 @@ final class ServerStream implements MessageAssembler.Listener {
 
     @Override
     public void addMessage(byte[] message) {
+        HandoffMemory memory = handoffMemory;
+        if (memory != null) {
+            // The call has reserved whatever it permits beyond the initial window.
+            memory.reserveBytes(HandoffMemory.TASK_BYTES
+                    + Math.clamp(GrpcLimits.INITIAL_WINDOW_BYTES - messageOffset, 0, message.length));
+        }
+        messageOffset += message.length;
         notifyCall(receiver -> receiver.addMessage(message));
+        if (memory != null) {
+            memory.scheduleRelease();
+        }
     }
 
     /** Lets the client send {@code byteCount} more. */
@@ -245,6 +270,9 @@ final class ServerStream implements MessageAssembler.Listener {
 
     private void notifyClose() {
         notifyCall(GrpcCall::handleClose);
+        if (handoffMemory != null) {
+            handoffMemory.close();
+        }
         closeListener.run();
     }
 

@@ -31,6 +31,10 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +59,12 @@ class GrpcConnectionTest {
     void stopServer() throws IOException {
         socket.close();
         encoder.close();
+        awaitRelease();
+        loop.close();
+        assertThat(uncaughtExceptions).isEmpty();
+    }
+
+    private void awaitRelease() {
         var isReleased = new CompletableFuture<Boolean>();
         loop.execute(() -> loop.scheduleRepeating(1_000_000, () -> {
             if (budget.getUsedBytes() == 0) {
@@ -62,8 +72,6 @@ class GrpcConnectionTest {
             }
         }));
         assertThat(isReleased).succeedsWithin(Duration.ofMinutes(1));
-        loop.close();
-        assertThat(uncaughtExceptions).isEmpty();
     }
 
     @Test
@@ -183,6 +191,53 @@ class GrpcConnectionTest {
     }
 
     @Test
+    void inputThatWaitsForAStalledBulkLoopStaysWithinTheBudget() throws Exception {
+        var messageCount = new AtomicLong();
+        var stallEnd = new CompletableFuture<Boolean>().completeOnTimeout(true, 2, TimeUnit.MINUTES);
+        try (var bulkLoop = new NettyEventLoop("bulk", uncaughtExceptions::add)) {
+            Supplier<List<GrpcRoute<?, ?>>> routes =
+                    () -> List.of(new GrpcRoute<>(CacheMethods.WRITE, Role.WRITE, call -> new RequestListener<>() {
+                        @Override
+                        public void handleMessage(WriteRequest message) {
+                            if (!call.moveToBulkLoop()) {
+                                messageCount.incrementAndGet();
+                                call.requestMessage();
+                            }
+                        }
+
+                        @Override
+                        public void handleEndOfInput() {}
+                    }));
+            var bulkServer = new GrpcServer(
+                    createConfig(bulkLoop, new MemoryBudget(BUDGET_BYTES), Duration.ofMinutes(5)), routes, List.of());
+            server = new GrpcServer(createConfig(loop, budget, Duration.ofMinutes(5)), routes, List.of(bulkServer));
+            openSocket();
+            bulkLoop.execute(stallEnd::join);
+
+            // Five zeros are an empty message.
+            for (int streamId = 1; streamId < 40; streamId += 2) {
+                writeHeaders(streamId, createHeaders("/" + CacheMethods.WRITE.getFullMethodName()));
+                for (int index = 0; index < 10; index++) {
+                    writeFrame(Http2FrameTypes.DATA, 0, streamId, Unpooled.wrappedBuffer(new byte[15_000]));
+                }
+                writeFrame(
+                        Http2FrameTypes.RST_STREAM,
+                        0,
+                        streamId,
+                        Unpooled.buffer().writeInt((int) Http2Error.CANCEL.code()));
+            }
+            writeFrame(Http2FrameTypes.PING, 0, 0, Unpooled.buffer().writeLong(7));
+            readFrame(Http2FrameTypes.PING);
+            stallEnd.complete(true);
+
+            assertThat(CompletableFuture.supplyAsync(messageCount::get, bulkLoop))
+                    .succeedsWithin(Duration.ofMinutes(1), InstanceOfAssertFactories.LONG)
+                    .isBetween(1L, (long) BUDGET_BYTES / HandoffMemory.TASK_BYTES);
+            awaitRelease();
+        }
+    }
+
+    @Test
     void refusesAStreamPastTheLimit() throws Exception {
         connect(Duration.ofMinutes(5));
         for (int index = 0; index <= GrpcLimits.MAX_CALLS_PER_CONNECTION; index++) {
@@ -287,7 +342,7 @@ class GrpcConnectionTest {
     /** A read returns {@code read_limit} zeros. A write never requests its second message. */
     private void connect(Duration timeout) throws IOException {
         server = new GrpcServer(
-                new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {}),
+                createConfig(loop, budget, timeout),
                 () -> List.of(
                         GrpcRoute.createForSingleRequest(
                                 CacheMethods.READ,
@@ -303,6 +358,14 @@ class GrpcConnectionTest {
                             public void handleEndOfInput() {}
                         })),
                 List.of());
+        openSocket();
+    }
+
+    private static GrpcServer.Config createConfig(NettyEventLoop loop, MemoryBudget budget, Duration timeout) {
+        return new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {});
+    }
+
+    private void openSocket() throws IOException {
         socket.setSoTimeout(60_000);
         socket.setTcpNoDelay(true);
         socket.connect(GrpcServerTest.listen(loop, server));

@@ -54,7 +54,7 @@ public final class HttpExchange {
     private @Nullable MemoryAccount account;
     private byte[] body = NO_BYTES;
     private boolean isResponseStarted;
-    private boolean isComplete;
+    private volatile boolean isComplete;
 
     /** The completion, and each call of {@link #retainResources} that has not been released. */
     private int holderCount = 1;
@@ -350,6 +350,7 @@ public final class HttpExchange {
         }
     }
 
+    /** May be called from any thread. */
     public boolean isComplete() {
         return isComplete;
     }

@@ -117,10 +117,10 @@ final class NamespaceText {
                 "closes namespace %s at once, and ends all that it has, %s, %s.%s"
                         .formatted(effect.namespace(), blobs, time, sharing);
             case SWEEP ->
-                "ends %s of namespace %s %s: those that are not written or renewed in generation %d or later.%s"
+                "ends %s of namespace %s %s: those that are not written or renewed in generation %d or later, including Git LFS objects.%s"
                         .formatted(blobs, effect.namespace(), time, effect.generation(), sharing);
             case null, default ->
-                "shortens the retention of namespace %s to %s %s. It has %s, each of which then ends unless it is written or renewed that often."
+                "shortens the retention of namespace %s to %s %s. It has %s, each of which then ends unless it is written or renewed that often. Git LFS renews no object, so all of its objects end."
                         .formatted(effect.namespace(), effect.retention(), time, blobs);
         };
     }

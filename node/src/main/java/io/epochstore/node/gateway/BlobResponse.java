@@ -45,14 +45,17 @@ final class BlobResponse implements Download.Listener {
         range = preconditions.findRange();
     }
 
-    /** With a {@code size}, a response without content asks no replica. rclone silently omits a file whose {@code HEAD} fails. */
+    /** With a {@code size}, an unconditional {@code HEAD} asks no replica. rclone silently omits a file whose {@code HEAD} fails. */
     void start(long size) {
         BlobService service = handler.services().apply(exchange);
         if (!omitsContent()) {
             download = service.createDownload(digest, Objects.requireNonNullElse(range, ByteRange.WHOLE), size, this);
             exchange.addCompletionListener(this::cancelDownload);
             download.start();
-        } else if (size == Download.UNKNOWN_SIZE) {
+        } else if (size == Download.UNKNOWN_SIZE
+                || preconditions.failsIfMatch()
+                || preconditions.failsIfNoneMatch()
+                || service.isPurged(digest)) {
             service.readSize(digest, result -> dispatchResult(result, this::sendWithoutContent));
         } else {
             sendWithoutContent(size);

@@ -4,21 +4,31 @@ import io.epochstore.client.tree.TreeEntry;
 import io.epochstore.client.tree.TreeEntry.DirectoryId;
 import io.epochstore.http.HttpException;
 import io.epochstore.node.replica.HotBlobCache;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
  * The decoded directories that a node has read in the last seconds, or is reading. Without it, each request for a file would read and
- * parse all directories of its path. Loads count against the capacity too. Thread-safe.
+ * parse all directories of its path. Loads count against the capacity too, and wait for each other. Thread-safe.
  */
 final class DirectoryCache {
+    static final int BYTES_PER_DIRECTORY = 512;
+    static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** Bounds the loads whose clients have left. */
+    private static final int MAX_WAITING_LOAD_COUNT = 1024;
+
+    private record WaitingLoad(Slot slot, long totalBytes, long startNanos, Runnable onReserved) {}
+
     /** One directory. Whoever has {@link #claimLoad claimed} it calls {@link #completeLoad} or {@link #failLoad}. */
     final class Slot {
-        final CompletableFuture<List<TreeEntry>> entries = new CompletableFuture<>();
+        final CompletableFuture<CachedDirectory> directory = new CompletableFuture<>();
         private final DirectoryId id;
         private boolean isClaimed;
         private boolean isLoaded;
@@ -38,40 +48,82 @@ final class DirectoryCache {
             }
         }
 
+        /** Runs {@code onReserved}, on any thread, once the reservation is {@code totalBytes}. Otherwise it throws {@link HttpException}, or the load fails later. */
+        void awaitBytes(long totalBytes, Runnable onReserved) {
+            checkLimit(totalBytes);
+            synchronized (DirectoryCache.this) {
+                if (!tryReserveBytes(totalBytes)) {
+                    if (waitingLoads.size() == MAX_WAITING_LOAD_COUNT) {
+                        throw createShortage();
+                    }
+                    waitingLoads.add(new WaitingLoad(this, totalBytes, nanoClock.getAsLong(), onReserved));
+                    return;
+                }
+            }
+            onReserved.run();
+        }
+
         /** Raises the reservation to {@code totalBytes}, or throws {@link HttpException}. */
         void reserveBytes(long totalBytes) {
-            if (totalBytes > capacityBytes / 2) {
-                throw HttpException.createTooLarge(
-                        "directory %s needs over %d bytes of memory, this node's limit; use `epochstore tree ls` or `get --tree`"
-                                .formatted(id.digest(), capacityBytes / 2));
-            }
-            synchronized (DirectoryCache.this) {
-                long growthBytes = Math.max(totalBytes - reservedBytes, 0);
-                evictSlots(growthBytes);
-                if (usedBytes + growthBytes > capacityBytes) {
-                    throw HttpException.createOverloaded("the memory for directories is in use; retry");
-                }
-                usedBytes += growthBytes;
-                reservedBytes += growthBytes;
+            checkLimit(totalBytes);
+            if (!tryReserveBytes(totalBytes)) {
+                throw createShortage();
             }
         }
 
-        void completeLoad(List<TreeEntry> result) {
+        /** Lowers the reservation, which has covered the peak of the load, to what stays in memory. */
+        void completeLoad(List<TreeEntry> entries) {
+            var result = new CachedDirectory(entries);
+            long memoryBytes = BYTES_PER_DIRECTORY + result.estimateMemoryBytes();
             synchronized (DirectoryCache.this) {
+                long freedBytes = Math.max(reservedBytes - memoryBytes, 0);
+                loadingBytes -= reservedBytes;
+                reservedBytes -= freedBytes;
+                usedBytes -= freedBytes;
                 isLoaded = true;
                 loadNanos = nanoClock.getAsLong();
                 slotsById.remove(id);
                 slotsById.put(id, this);
             }
-            entries.complete(result);
+            directory.complete(result);
+            resumeLoads();
         }
 
         void failLoad(Throwable failure) {
+            removeSlot(failure);
+            resumeLoads();
+        }
+
+        private void removeSlot(Throwable failure) {
             synchronized (DirectoryCache.this) {
                 slotsById.remove(id);
                 usedBytes -= reservedBytes;
+                loadingBytes -= reservedBytes;
             }
-            entries.completeExceptionally(failure);
+            directory.completeExceptionally(failure);
+        }
+
+        private void checkLimit(long totalBytes) {
+            if (totalBytes > capacityBytes / 2) {
+                throw HttpException.createTooLarge(
+                        "directory %s needs over %d bytes of memory, this node's limit; use `epochstore tree ls` or `get --tree`"
+                                .formatted(id.digest(), capacityBytes / 2));
+            }
+        }
+
+        /** Evicts directories only if that makes room. */
+        private boolean tryReserveBytes(long totalBytes) {
+            synchronized (DirectoryCache.this) {
+                long growthBytes = Math.max(totalBytes - reservedBytes, 0);
+                if (loadingBytes + growthBytes > capacityBytes) {
+                    return false;
+                }
+                evictSlots(growthBytes);
+                usedBytes += growthBytes;
+                loadingBytes += growthBytes;
+                reservedBytes += growthBytes;
+                return true;
+            }
         }
     }
 
@@ -81,7 +133,11 @@ final class DirectoryCache {
     /** The loaded slots are in the order of their expiry. */
     private final Map<DirectoryId, Slot> slotsById = new LinkedHashMap<>();
 
+    private final List<WaitingLoad> waitingLoads = new ArrayList<>();
     private long usedBytes;
+
+    /** The part of {@link #usedBytes} that no eviction frees. */
+    private long loadingBytes;
 
     DirectoryCache(long capacityBytes) {
         this(capacityBytes, System::nanoTime);
@@ -93,12 +149,34 @@ final class DirectoryCache {
     }
 
     synchronized Slot getSlot(DirectoryId id) {
-        expireSlots();
+        evictSlots(0);
         return slotsById.computeIfAbsent(id, Slot::new);
     }
 
-    synchronized void expireSlots() {
-        evictSlots(0);
+    void expireSlots() {
+        synchronized (this) {
+            evictSlots(0);
+        }
+        resumeLoads();
+    }
+
+    /** Starts the waiting loads that fit, and fails those that have waited too long. */
+    private void resumeLoads() {
+        List<Runnable> actions = new ArrayList<>();
+        synchronized (this) {
+            waitingLoads.removeIf(load -> {
+                if (load.slot.tryReserveBytes(load.totalBytes)) {
+                    return actions.add(load.onReserved);
+                }
+                return nanoClock.getAsLong() - load.startNanos >= MAX_WAIT_NANOS
+                        && actions.add(() -> load.slot.removeSlot(createShortage()));
+            });
+        }
+        actions.forEach(Runnable::run);
+    }
+
+    private static HttpException createShortage() {
+        return HttpException.createOverloaded("the memory for directories is in use; retry");
     }
 
     /** Removes the expired directories, and then the oldest until {@code freeBytes} are free. */

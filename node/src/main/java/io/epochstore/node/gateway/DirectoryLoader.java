@@ -24,15 +24,14 @@ record DirectoryLoader(EventLoop loop, BlobService service, DirectoryCache cache
     private static final int MEMORY_FACTOR = 4;
 
     private static final int BYTES_PER_ENTRY = 176;
-    private static final int BYTES_PER_DIRECTORY = 512;
 
-    /** Passes all entries, sorted by name, to {@code callback} on the loop, or else fails {@code exchange}. */
-    void readDirectory(HttpExchange exchange, DirectoryId id, Consumer<List<TreeEntry>> callback) {
+    /** Passes the directory to {@code callback} on the loop, or else fails {@code exchange}. */
+    void readDirectory(HttpExchange exchange, DirectoryId id, Consumer<CachedDirectory> callback) {
         readDirectory(exchange, id, /* isRepeat= */ false, callback);
     }
 
     private void readDirectory(
-            HttpExchange exchange, DirectoryId id, boolean isRepeat, Consumer<List<TreeEntry>> callback) {
+            HttpExchange exchange, DirectoryId id, boolean isRepeat, Consumer<CachedDirectory> callback) {
         if (service.isPurged(id.digest())) {
             exchange.sendError(
                     HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "the directory %s is purged".formatted(id.digest()));
@@ -44,12 +43,12 @@ record DirectoryLoader(EventLoop loop, BlobService service, DirectoryCache cache
             runStep(slot, () -> startLoad(slot, id));
         }
         // Always a new task, so that a long path does not deepen the stack.
-        var _ = slot.entries.whenComplete((entries, failure) -> loop.execute(() -> {
+        var _ = slot.directory.whenComplete((directory, failure) -> loop.execute(() -> {
             if (exchange.isComplete()) {
                 return;
             }
             if (failure == null) {
-                exchange.runGuarded(() -> callback.accept(entries));
+                exchange.runGuarded(() -> callback.accept(directory));
             } else if (isOwnLoad || isRepeat || !isNotFound(failure)) {
                 exchange.sendFailure(failure);
             } else {
@@ -78,7 +77,12 @@ record DirectoryLoader(EventLoop loop, BlobService service, DirectoryCache cache
     }
 
     private void readContent(DirectoryCache.Slot slot, DirectoryId id) {
-        slot.reserveBytes(BYTES_PER_DIRECTORY + MEMORY_FACTOR * id.size());
+        slot.awaitBytes(
+                DirectoryCache.BYTES_PER_DIRECTORY + MEMORY_FACTOR * id.size(),
+                () -> loop.execute(() -> runStep(slot, () -> readReservedContent(slot, id))));
+    }
+
+    private void readReservedContent(DirectoryCache.Slot slot, DirectoryId id) {
         Consumer<GetResult> decoder = result -> {
             GetResult.Found found = requireFound(id, result);
             id.checkSize(found.size());
@@ -96,7 +100,7 @@ record DirectoryLoader(EventLoop loop, BlobService service, DirectoryCache cache
         return DirectoryCodec.decodeDirectory(id.digest(), content, entry -> {
             neededBytes[0] += entry instanceof TreeEntry.Link ? BYTES_PER_ENTRY : 0;
             if (neededBytes[0] > (long) MEMORY_FACTOR * content.length) {
-                slot.reserveBytes(BYTES_PER_DIRECTORY + neededBytes[0]);
+                slot.reserveBytes(DirectoryCache.BYTES_PER_DIRECTORY + neededBytes[0]);
             }
         });
     }

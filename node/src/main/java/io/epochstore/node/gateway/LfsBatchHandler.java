@@ -5,6 +5,7 @@ import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.HttpException;
@@ -169,11 +170,23 @@ record LfsBatchHandler(
     private void planUploads(Batch batch, List<Digest> digests) {
         BlobService namespace = service.withNamespace(NamespacePath.getName(batch.exchange()));
         Runnable release = batch.exchange().retainResources();
+        namespace.resolveOpenNamespace(state -> checkObjects(batch, digests, namespace, state, release), failure -> {
+            release.run();
+            batch.exchange().sendFailure(ApiErrors.convertFailure(failure));
+        });
+    }
+
+    private void checkObjects(
+            Batch batch, List<Digest> digests, BlobService namespace, Namespace earlierState, Runnable release) {
         Consumer<Map<Digest, Long>> onResult =
                 savedSizes -> service.queryRetryDelay(listPossibleLongWrites(batch, savedSizes.keySet()), delay -> {
                     release.run();
                     if (delay == null) {
-                        batch.sendResponse(pointer -> planUpload(batch, pointer, savedSizes.get(pointer.getDigest())));
+                        batch.sendResponse(pointer -> planUpload(
+                                batch,
+                                Objects.requireNonNullElse(namespace.findNamespace(), earlierState),
+                                pointer,
+                                savedSizes.get(pointer.getDigest())));
                     } else {
                         batch.exchange().sendFailure(prepareRetry(batch.exchange(), delay));
                     }
@@ -188,7 +201,15 @@ record LfsBatchHandler(
         });
     }
 
-    private static ObjectResponse planUpload(Batch batch, Pointer pointer, @Nullable Long savedSize) {
+    private static ObjectResponse planUpload(
+            Batch batch, Namespace namespace, Pointer pointer, @Nullable Long savedSize) {
+        if (savedSize == null && namespace.hasRetention()) {
+            return createError(
+                    pointer,
+                    403,
+                    "the namespace '%s' has a retention, and Git LFS renews no object of an earlier commit, so it would be lost; use a permanent namespace"
+                            .formatted(namespace.name()));
+        }
         if (savedSize == null) {
             return batch.createAction(pointer, "upload");
         }

@@ -19,12 +19,12 @@ final class OffLoopExchange {
         release = exchange.retainResources();
     }
 
-    /** Runs {@code step} on a worker thread, and then what it returns on the loop. An exception ends the exchange. */
+    /** Runs {@code step} on a worker thread, and then what it returns on the loop. An exception ends the exchange, and a completed exchange skips the step. */
     void runStep(Supplier<Runnable> step) {
         loop.<Runnable>offload(
                 () -> {
                     try {
-                        return step.get();
+                        return exchange.isComplete() ? release : step.get();
                     } catch (RuntimeException | LinkageError e) {
                         exchange.sendFailure(e);
                         return release;
@@ -38,6 +38,17 @@ final class OffLoopExchange {
         runStep(() -> {
             step.run();
             return release;
+        });
+    }
+
+    /** As {@link #runStep}, for a step that no other follows. What it returns runs guarded. */
+    void runFinalStep(Supplier<Runnable> step) {
+        runStep(() -> {
+            Runnable continuation = step.get();
+            return () -> {
+                release.run();
+                exchange.runGuarded(continuation);
+            };
         });
     }
 }

@@ -16,11 +16,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET} and {@code HEAD /tree/SHA256/PATH}: a file or a listing. Symbolic links are followed within the tree. */
 record TreeHandler(DirectoryLoader directories, DownloadHandler downloads) implements HttpHandler {
@@ -28,6 +27,9 @@ record TreeHandler(DirectoryLoader directories, DownloadHandler downloads) imple
 
     /** Bounds the directories that one request reads. A tree has 256 levels at most. */
     private static final int MAX_LOOKUP_COUNT = 1024;
+
+    /** Bounds what a request holds of its links' targets. One target and the request's path have up to 4,096 characters each. */
+    private static final int MAX_REMAINING_PATH_LENGTH = 16_384;
 
     @Override
     public void handleExchange(HttpExchange exchange) {
@@ -45,8 +47,10 @@ record TreeHandler(DirectoryLoader directories, DownloadHandler downloads) imple
                 // The request line was decoded as ISO 8859-1, and a plus sign means a space only in a query.
                 byte[] bytes = URLDecoder.decode(segment.replace("+", "%2B"), ISO_8859_1)
                         .getBytes(ISO_8859_1);
-                if (bytes.length > 0) {
-                    names.add(UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString());
+                String name = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+                // rclone puts "./" before a name with a colon.
+                if (!name.isEmpty() && !name.equals(".")) {
+                    names.add(name);
                 }
             }
             return new TreePath(names);
@@ -63,11 +67,15 @@ record TreeHandler(DirectoryLoader directories, DownloadHandler downloads) imple
         private final HttpExchange exchange;
         private final Digest rootDigest;
         private final TreePath path;
-        private final Deque<String> remainingNames;
 
         /** From the root to the current directory. */
         private final List<DirectoryId> ancestors = new ArrayList<>();
 
+        /** The names that are not resolved yet begin at {@link #nameIndex}. Each ends with a slash. */
+        private String remainingPath;
+
+        private int nameIndex;
+        private int reservedLength;
         private int linkCount;
         private int lookupCount;
 
@@ -76,14 +84,13 @@ record TreeHandler(DirectoryLoader directories, DownloadHandler downloads) imple
             this.exchange = exchange;
             this.rootDigest = rootDigest;
             this.path = path;
-            remainingNames = new ArrayDeque<>(path.names());
+            remainingPath = path.names().isEmpty() ? "" : path + "/";
             ancestors.add(new DirectoryId(rootDigest, DirectoryLoader.UNKNOWN_SIZE));
         }
 
         void resolveNextName() {
             String name;
-            while ((name = remainingNames.poll()) != null
-                    && List.of("", ".", "..").contains(name)) {
+            while ((name = pollName()) != null && List.of("", ".", "..").contains(name)) {
                 if (name.equals("..")) {
                     ancestors.removeLast();
                     checkPath(!ancestors.isEmpty(), "a link leads out of the tree");
@@ -95,7 +102,30 @@ record TreeHandler(DirectoryLoader directories, DownloadHandler downloads) imple
             }
             checkPath(++lookupCount <= MAX_LOOKUP_COUNT, "it passes through over " + MAX_LOOKUP_COUNT + " directories");
             String childName = name;
-            handler.directories.readDirectory(exchange, ancestors.getLast(), entries -> enterChild(entries, childName));
+            handler.directories.readDirectory(
+                    exchange, ancestors.getLast(), directory -> enterChild(directory.getEntries(), childName));
+        }
+
+        private @Nullable String pollName() {
+            int endIndex = remainingPath.indexOf('/', nameIndex);
+            if (endIndex < 0) {
+                return null;
+            }
+            String name = remainingPath.substring(nameIndex, endIndex);
+            nameIndex = endIndex + 1;
+            return name;
+        }
+
+        private void prependTarget(String target) {
+            remainingPath = target + "/" + remainingPath.substring(nameIndex);
+            nameIndex = 0;
+            checkPath(
+                    remainingPath.length() <= MAX_REMAINING_PATH_LENGTH,
+                    "its links expand it to over " + MAX_REMAINING_PATH_LENGTH + " characters");
+            if (remainingPath.length() > reservedLength) {
+                exchange.reserveMemory((long) Character.BYTES * (remainingPath.length() - reservedLength));
+                reservedLength = remainingPath.length();
+            }
         }
 
         private void enterChild(List<TreeEntry> entries, String name) {
@@ -109,14 +139,14 @@ record TreeHandler(DirectoryLoader directories, DownloadHandler downloads) imple
                 case TreeEntry.Link link -> {
                     checkPath(!link.target().startsWith("/"), "a link leads out of the tree");
                     checkPath(++linkCount <= MAX_LINK_COUNT, "it passes through over " + MAX_LINK_COUNT + " links");
-                    List.of(link.target().split("/", -1)).reversed().forEach(remainingNames::addFirst);
+                    prependTarget(link.target());
                     resolveNextName();
                 }
             }
         }
 
         private void sendFile(TreeEntry.File file) {
-            if (!remainingNames.isEmpty() || exchange.getPath().endsWith("/")) {
+            if (nameIndex < remainingPath.length() || exchange.getPath().endsWith("/")) {
                 throw createNotFound("'%s' is a file".formatted(file.name()));
             }
             // The content type is never a page's either.

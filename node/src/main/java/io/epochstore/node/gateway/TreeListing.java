@@ -19,6 +19,7 @@ import java.net.URLEncoder;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * The response that lists one directory, as JSON or as an HTML index. It has a {@code Content-Length}, so that no client takes a part for
@@ -63,15 +64,21 @@ record TreeListing(
 
     void start() {
         exchange.reserveMemory(MAX_CHUNK_BYTES);
-        runWithEntries(entries -> {
+        runWithDirectory(directory -> {
+            List<TreeEntry> entries = directory.getEntries();
+            long rowBytes = directory.computeRowBytes(
+                    isJson,
+                    () -> IntStream.range(0, entries.size())
+                            .mapToLong(index -> countBytes(formatRow(entries, index)))
+                            .sum());
+            long contentLength = countBytes(formatHead()) + rowBytes + countBytes(formatTail());
             Chunk firstChunk = formatChunk(entries, 0);
-            long length = firstChunk.content.length;
-            for (Chunk chunk = firstChunk; !chunk.isLast; length += chunk.content.length) {
-                chunk = formatChunk(entries, chunk.endIndex);
-            }
-            long contentLength = length;
             return () -> beginResponse(firstChunk, contentLength);
         });
+    }
+
+    private static long countBytes(String text) {
+        return text.getBytes(UTF_8).length;
     }
 
     private void beginResponse(Chunk firstChunk, long contentLength) {
@@ -91,41 +98,43 @@ record TreeListing(
                 new Payload(chunk.content),
                 chunk.isLast
                         ? exchange::endResponse
-                        : () -> runWithEntries(entries -> {
-                            Chunk nextChunk = formatChunk(entries, endIndex);
+                        : () -> runWithDirectory(directory -> {
+                            Chunk nextChunk = formatChunk(directory.getEntries(), endIndex);
                             return () -> sendChunk(nextChunk);
                         }));
     }
 
-    /** Runs {@code step} on a worker thread, and then what it returns on the loop. */
-    private void runWithEntries(Function<List<TreeEntry>, Runnable> step) {
-        directories.readDirectory(exchange, id, entries -> {
-            Runnable release = exchange.retainResources();
-            directories.loop().offload(() -> step.apply(entries), continuation -> {
-                release.run();
-                exchange.runGuarded(continuation);
-            });
-        });
+    /** Runs {@code step} on a worker thread, unless the client has left by then, and then what it returns on the loop. */
+    private void runWithDirectory(Function<CachedDirectory, Runnable> step) {
+        directories.readDirectory(
+                exchange,
+                id,
+                directory ->
+                        new OffLoopExchange(directories.loop(), exchange).runFinalStep(() -> step.apply(directory)));
     }
 
     private Chunk formatChunk(List<TreeEntry> entries, int startIndex) {
         StringBuilder text = new StringBuilder(startIndex == 0 ? formatHead() : "");
         int index = startIndex;
         while (index < entries.size() && (index == startIndex || text.length() < CHUNK_CHARACTERS)) {
-            TreeEntry entry = entries.get(index);
-            if (isJson) {
-                text.append(index == 0 ? "\n" : ",\n")
-                        .append(Json.MAPPER.writeValueAsString(EntryDocument.describeEntry("", entry)));
-            } else {
-                text.append(formatRow(entry));
-            }
-            index++;
+            text.append(formatRow(entries, index++));
         }
         boolean isLast = index == entries.size();
         if (isLast) {
-            text.append(isJson ? "\n]}\n" : "</table>\n");
+            text.append(formatTail());
         }
         return new Chunk(text.toString().getBytes(UTF_8), index, isLast);
+    }
+
+    private String formatRow(List<TreeEntry> entries, int index) {
+        TreeEntry entry = entries.get(index);
+        return isJson
+                ? (index == 0 ? "\n" : ",\n") + Json.MAPPER.writeValueAsString(EntryDocument.describeEntry("", entry))
+                : formatRow(entry);
+    }
+
+    private String formatTail() {
+        return isJson ? "\n]}\n" : "</table>\n";
     }
 
     private String formatHead() {

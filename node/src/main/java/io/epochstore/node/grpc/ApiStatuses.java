@@ -3,11 +3,9 @@ package io.epochstore.node.grpc;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.client.PutResult;
-import io.epochstore.reapi.proto.BlobStatus;
 import io.epochstore.reapi.proto.DigestFunction;
 import io.grpc.Status;
 import io.grpc.StatusRuntimeException;
-import java.util.Objects;
 
 /** The statuses of the cache services. */
 final class ApiStatuses {
@@ -46,15 +44,6 @@ final class ApiStatuses {
                 ? Status.OK
                 : Status.INVALID_ARGUMENT.withDescription("the blob %s has size=%d, but the request states %d"
                         .formatted(blob.digest(), actualSize, blob.size()));
-    }
-
-    static BlobStatus encodeStatus(Status status) {
-        return status.isOk()
-                ? BlobStatus.getDefaultInstance()
-                : BlobStatus.newBuilder()
-                        .setCode(status.getCode().value())
-                        .setMessage(Objects.requireNonNullElse(status.getDescription(), ""))
-                        .build();
     }
 
     static void checkDigestFunction(int functionNumber) {

@@ -50,13 +50,17 @@ record BatchHandler(BlobService service, CheckQueue checks) {
         List<BlobId> blobs =
                 request.getBlobDigestsList().stream().map(BlobId::parse).toList();
         Runnable releaseMemory = call.retainMemory();
-        checks.addCheck(blobs.size(), call::isEnded, releaseSlot -> {
+        if (blobs.size() > CheckQueue.MAX_UNQUEUED_DIGESTS) {
+            call.setEndListener(checks::removeCancelledChecks);
+        }
+        checks.addCheck(blobs.size(), () -> call.getRemainingNanos(Long.MAX_VALUE), releaseSlot -> {
             Runnable onEnd = () -> {
                 releaseSlot.run();
                 releaseMemory.run();
             };
-            if (call.isEnded()) {
+            if (call.getRemainingNanos(Long.MAX_VALUE) <= 0) {
                 onEnd.run();
+                call.sendStatus(Status.DEADLINE_EXCEEDED.withDescription("the call's deadline has passed"));
             } else {
                 checkBlobs(namespace, request, blobs, call, onEnd);
             }
@@ -96,6 +100,7 @@ record BatchHandler(BlobService service, CheckQueue checks) {
         BlobService namespace = selectService(request.getInstanceName(), call);
         List<BatchUpdateBlobsRequest.Request> items = request.getRequestsList();
         long byteCount = computeBatchBytes(items, item -> item.getData().size());
+        var statuses = new BatchStatuses(items.size(), 0);
         // The operations hold copies of the content.
         call.reserveMemory(
                 byteCount + (long) BYTES_PER_ITEM * items.size(),
@@ -103,7 +108,7 @@ record BatchHandler(BlobService service, CheckQueue checks) {
                         call,
                         items,
                         (BatchUpdateBlobsRequest.Request item, Consumer<BatchUpdateBlobsResponse.Response> callback) ->
-                                updateBlob(namespace, item, call.getMeter(), callback),
+                                updateBlob(namespace, item, call.getMeter(), statuses, callback),
                         responses -> call.sendResponse(BatchUpdateBlobsResponse.newBuilder()
                                 .addAllResponses(responses)
                                 .build())));
@@ -112,17 +117,19 @@ record BatchHandler(BlobService service, CheckQueue checks) {
     void readBlobs(BatchReadBlobsRequest request, GrpcCall<BatchReadBlobsResponse> call) {
         ApiStatuses.checkDigestFunction(request.getDigestFunctionValue());
         List<SizedDigest> items = request.getDigestsList();
-        long byteCount = computeBatchBytes(items, SizedDigest::getSizeBytes) + (long) BYTES_PER_ITEM * items.size();
+        long contentBytes = computeBatchBytes(items, SizedDigest::getSizeBytes);
+        long byteCount = contentBytes + (long) BYTES_PER_ITEM * items.size();
         if (byteCount > GrpcLimits.MAX_SMALL_CALL_BYTES && call.moveToBulkLoop()) {
             return;
         }
+        var statuses = new BatchStatuses(items.size(), contentBytes);
         call.reserveMemory(
                 byteCount,
                 () -> BatchRun.runOperations(
                         call,
                         items,
                         (SizedDigest item, Consumer<BatchReadBlobsResponse.Response> callback) ->
-                                readBlob(item, call.getMeter(), callback),
+                                readBlob(item, call.getMeter(), statuses, callback),
                         responses -> call.sendResponse(BatchReadBlobsResponse.newBuilder()
                                 .addAllResponses(responses)
                                 .build())));
@@ -137,10 +144,11 @@ record BatchHandler(BlobService service, CheckQueue checks) {
             BlobService namespace,
             BatchUpdateBlobsRequest.Request item,
             CallMeter meter,
+            BatchStatuses statuses,
             Consumer<BatchUpdateBlobsResponse.Response> callback) {
         Consumer<Status> statusCallback = status -> callback.accept(BatchUpdateBlobsResponse.Response.newBuilder()
                 .setDigest(item.getDigest())
-                .setStatus(ApiStatuses.encodeStatus(status))
+                .setStatus(statuses.encodeStatus(status))
                 .build());
         if (item.getCompressor() != Compressor.IDENTITY) {
             statusCallback.accept(Status.INVALID_ARGUMENT.withDescription(
@@ -159,10 +167,14 @@ record BatchHandler(BlobService service, CheckQueue checks) {
         }
     }
 
-    private void readBlob(SizedDigest item, CallMeter meter, Consumer<BatchReadBlobsResponse.Response> callback) {
+    private void readBlob(
+            SizedDigest item,
+            CallMeter meter,
+            BatchStatuses statuses,
+            Consumer<BatchReadBlobsResponse.Response> callback) {
         var response = BatchReadBlobsResponse.Response.newBuilder().setDigest(item);
         Consumer<Status> statusCallback = status -> callback.accept(
-                response.setStatus(ApiStatuses.encodeStatus(status)).build());
+                response.setStatus(statuses.encodeStatus(status)).build());
         BlobId blob = parseItem(item, statusCallback);
         if (blob != null) {
             meter.recordRequest(blob.digest());

@@ -6,7 +6,6 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,7 @@ final class CheckQueue {
     /** A check gives up its slot after this time, so that one which waits for large blobs or for a failed node cannot block the queue. */
     static final long SLOT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-    /** A longer wait is an overload. The newest check then goes first, since the oldest would start too late to meet its deadline. */
+    /** A longer wait is an overload. The oldest check with {@link #SLOT_NANOS} left then goes first, or else the newest, since the others would miss their deadlines. */
     static final long MAX_ORDERED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /**
@@ -34,7 +33,12 @@ final class CheckQueue {
     /** Also how long a cancelled check counts as a sign of overload. */
     static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-    private record Waiter(long arrivalNanos, BooleanSupplier isCancelled, Consumer<Runnable> check) {}
+    /** {@code remainingNanos} returns the time until the call's deadline, or 0 once it has ended. */
+    private record Waiter(long arrivalNanos, LongSupplier remainingNanos, Consumer<Runnable> check) {
+        boolean isCancelled() {
+            return remainingNanos.getAsLong() <= 0;
+        }
+    }
 
     private final EventLoop loop;
     private final LongSupplier cpuWaitNanos;
@@ -48,25 +52,43 @@ final class CheckQueue {
         this.cpuWaitNanos = cpuWaitNanos;
     }
 
-    /** Runs {@code check}, now or later. It runs its argument when it ends, before its call does, and at once if {@code isCancelled} holds. */
-    void addCheck(int digestCount, BooleanSupplier isCancelled, Consumer<Runnable> check) {
+    /** Runs {@code check}, now or later. It runs its argument when it ends, before its call does, and at once if its call has no {@code remainingNanos}. */
+    void addCheck(int digestCount, LongSupplier remainingNanos, Consumer<Runnable> check) {
         if (digestCount <= MAX_UNQUEUED_DIGESTS) {
             check.accept(() -> {});
         } else {
-            waitingChecks.add(new Waiter(loop.readNanos(), isCancelled, check));
+            waitingChecks.add(new Waiter(loop.readNanos(), remainingNanos, check));
             startChecks();
         }
     }
 
+    /** Lets each waiting check whose call has ended release its request. */
+    void removeCancelledChecks() {
+        for (Waiter waiter : waitingChecks.stream().filter(Waiter::isCancelled).toList()) {
+            if (waitingChecks.remove(waiter)) {
+                lastCancellationNanos = loop.readNanos();
+                waiter.check.accept(() -> {});
+            }
+        }
+    }
+
     private void startChecks() {
-        while (!waitingChecks.isEmpty() && waitingChecks.getFirst().isCancelled.getAsBoolean()) {
-            lastCancellationNanos = loop.readNanos();
-            waitingChecks.removeFirst().check.accept(() -> {});
-        }
+        removeCancelledChecks();
         while (slots.size() < SLOT_COUNT && !waitingChecks.isEmpty()) {
-            boolean isOverloaded = loop.readNanos() - waitingChecks.getFirst().arrivalNanos > MAX_ORDERED_WAIT_NANOS;
-            startCheck(isOverloaded ? waitingChecks.removeLast() : waitingChecks.removeFirst());
+            Waiter waiter = selectWaiter();
+            waitingChecks.remove(waiter);
+            startCheck(waiter);
         }
+    }
+
+    private Waiter selectWaiter() {
+        if (loop.readNanos() - waitingChecks.getFirst().arrivalNanos <= MAX_ORDERED_WAIT_NANOS) {
+            return waitingChecks.getFirst();
+        }
+        return waitingChecks.stream()
+                .filter(waiter -> waiter.remainingNanos.getAsLong() >= SLOT_NANOS)
+                .findFirst()
+                .orElse(waitingChecks.getLast());
     }
 
     private void startCheck(Waiter waiter) {
@@ -74,7 +96,7 @@ final class CheckQueue {
         slots.add(slot);
         long startWaitNanos = cpuWaitNanos.getAsLong();
         Runnable endTurn = () -> {
-            long pauseNanos = waiter.isCancelled.getAsBoolean() || hasRecentCancellation()
+            long pauseNanos = waiter.isCancelled() || hasRecentCancellation()
                     ? Math.clamp(PAUSE_FACTOR * (cpuWaitNanos.getAsLong() - startWaitNanos), 0, MAX_PAUSE_NANOS)
                     : 0;
             loop.schedule(pauseNanos, () -> releaseSlot(slot));

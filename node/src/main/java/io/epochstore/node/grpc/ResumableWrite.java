@@ -6,11 +6,13 @@ import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.node.service.BlobService;
+import io.epochstore.node.service.TransferMemory;
 import io.epochstore.node.service.Upload;
 import io.grpc.Status;
 import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +35,11 @@ final class ResumableWrite implements Upload.Listener {
 
     private static final long EXPIRY_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** The writes without a call hold at most the loop's budget divided by this. No limit on calls or connections counts them. */
+    private static final int DETACHED_MEMORY_DIVISOR = 4;
+
+    private static final Status EXPIRED =
+            Status.ABORTED.withDescription("the upload has expired; restart at write_offset=0");
     private static final Status SUPERSEDED = Status.ABORTED.withDescription("another call has taken over this upload");
 
     private final EventLoop loop;
@@ -40,6 +47,7 @@ final class ResumableWrite implements Upload.Listener {
     private final WriteRegistry registry;
     private final ResourceName name;
     private final Upload upload;
+    private final SequencedSet<ResumableWrite> detachedWrites;
     private volatile long receivedBytes;
     private @Nullable Writer writer;
 
@@ -56,6 +64,7 @@ final class ResumableWrite implements Upload.Listener {
         this.service = service;
         this.registry = registry;
         this.name = name;
+        detachedWrites = registry.getDetachedWrites(loop);
         upload = service.createUpload(name.blob().createUploadRequest(), this);
     }
 
@@ -89,6 +98,7 @@ final class ResumableWrite implements Upload.Listener {
             } else {
                 dismissWriter(SUPERSEDED);
                 expiryTimer.cancel();
+                detachedWrites.remove(this);
                 writer = newWriter;
             }
         });
@@ -115,6 +125,11 @@ final class ResumableWrite implements Upload.Listener {
             writer = null;
             pendingContent = null;
             scheduleExpiry(loop.readNanos());
+            detachedWrites.add(this);
+            if ((long) detachedWrites.size() * TransferMemory.BASE_BYTES
+                    > service.getBudget().getCapacityBytes() / DETACHED_MEMORY_DIVISOR) {
+                detachedWrites.getFirst().abortUpload(EXPIRED);
+            }
         });
     }
 
@@ -175,7 +190,7 @@ final class ResumableWrite implements Upload.Listener {
             if (receivedBytes == 0
                     || loop.readNanos() - detachNanos >= RETENTION_NANOS
                     || service.getBudget().isOvercommitted()) {
-                abortUpload(Status.ABORTED.withDescription("the upload has expired; restart at write_offset=0"));
+                abortUpload(EXPIRED);
             } else {
                 scheduleExpiry(detachNanos);
             }
@@ -192,6 +207,7 @@ final class ResumableWrite implements Upload.Listener {
     private void finish(Status status) {
         finalStatus = status;
         expiryTimer.cancel();
+        detachedWrites.remove(this);
         registry.removeWrite(name, this);
         dismissWriter(status);
     }

@@ -12,6 +12,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
 import io.epochstore.core.admission.MemoryBudget;
+import io.epochstore.core.admission.Priority;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.map.NodeInfo;
@@ -126,16 +127,26 @@ public final class BlobService {
      * decides, since it refuses a name only by a fresh map.
      */
     public void resolveNamespace(LongConsumer onFound, Consumer<Failed> onFailure) {
+        resolveOpenNamespace(namespace -> onFound.accept(namespace.id()), onFailure);
+    }
+
+    /** Returns this view's namespace if the node's map has it open. */
+    public @Nullable Namespace findNamespace() {
+        return namespaces.get().findOpenByName(client.getNamespaceName());
+    }
+
+    /** As {@link #resolveNamespace}, with the whole namespace. */
+    public void resolveOpenNamespace(Consumer<Namespace> onFound, Consumer<Failed> onFailure) {
         String name = client.getNamespaceName();
-        Namespace namespace = namespaces.get().findOpenByName(name);
+        Namespace namespace = findNamespace();
         if (namespace != null) {
-            onFound.accept(namespace.id());
+            onFound.accept(namespace);
             return;
         }
         findMissing(List.of(PROBE_DIGEST), Evidence.INDEX, result -> {
-            Namespace newNamespace = namespaces.get().findOpenByName(name);
+            Namespace newNamespace = findNamespace();
             if (newNamespace != null) {
-                onFound.accept(newNamespace.id());
+                onFound.accept(newNamespace);
             } else if (result instanceof Failed failure) {
                 onFailure.accept(failure);
             } else {
@@ -292,7 +303,7 @@ public final class BlobService {
     }
 
     TransferMemory createTransferMemory() {
-        return new TransferMemory(budget, memoryBytes);
+        return new TransferMemory(budget, memoryBytes, isBulk ? Priority.INTERACTIVE : Priority.BULK);
     }
 
     boolean tryAcquireStreamingSlot() {

@@ -1,6 +1,7 @@
 package io.epochstore.node.service;
 
 import io.epochstore.client.Failed;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.store.StoreOptions;
 import java.io.IOException;
@@ -9,6 +10,8 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -17,8 +20,9 @@ import java.util.function.LongSupplier;
  * The temporary files of large uploads. Thread-safe; every method blocks on the file system.
  *
  * @param evictableBytes the space of cache entries, which are deleted as the file system fills
+ * @param bytesByNamespaceId the state of the {@link SpoolAccount}s
  */
-public record SpoolDirectory(Path path, LongSupplier evictableBytes) {
+public record SpoolDirectory(Path path, LongSupplier evictableBytes, Map<Long, Long> bytesByNamespaceId) {
     /** Left free for the store, which shares the file system and needs space to compact. */
     private static final long RESERVED_BYTES = 2L * StoreOptions.MAX_SEGMENT_BYTES;
 
@@ -32,12 +36,19 @@ public record SpoolDirectory(Path path, LongSupplier evictableBytes) {
                 Files.delete(file);
             }
         }
-        return new SpoolDirectory(path, evictableBytes);
+        return new SpoolDirectory(path, evictableBytes, new HashMap<>());
+    }
+
+    SpoolAccount openAccount(Namespace namespace) {
+        return new SpoolAccount(bytesByNamespaceId, namespace);
+    }
+
+    long readFreeBytes() {
+        return Math.max(0, path.toFile().getUsableSpace() + evictableBytes.getAsLong() - RESERVED_BYTES);
     }
 
     /** Returns a failure unless {@code byteCount} more bytes fit. */
-    Optional<Failed> checkSpace(long byteCount) {
-        long freeBytes = Math.max(0, path.toFile().getUsableSpace() + evictableBytes.getAsLong() - RESERVED_BYTES);
+    static Optional<Failed> checkSpace(long byteCount, long freeBytes) {
         if (byteCount <= freeBytes) {
             return Optional.empty();
         }

@@ -4,6 +4,7 @@ import io.epochstore.client.ChunkResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.FileSource;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
 import java.io.IOException;
@@ -25,6 +26,7 @@ final class SpoolFile {
     private final SpoolDirectory directory;
     private final SpoolMonitor monitor;
     private volatile @Nullable FileChannel channel;
+    private SpoolAccount account;
     private boolean isReady = true;
 
     /** Stays true after the callback of a write that has stalled. */
@@ -36,6 +38,12 @@ final class SpoolFile {
         this.monitor = monitor;
         this.loop = loop;
         this.directory = directory;
+        account = directory.openAccount(Namespace.INITIAL_DEFAULT);
+    }
+
+    /** Charges the file to {@code namespace}. Called before any other method. */
+    void setNamespace(Namespace namespace) {
+        account = directory.openAccount(namespace);
     }
 
     /** Whether no write is pending, and none has failed. */
@@ -43,10 +51,16 @@ final class SpoolFile {
         return isReady;
     }
 
-    /** See {@link SpoolDirectory#checkSpace}. */
+    /** Passes a failure unless {@code byteCount} fits the directory and the namespace's share. */
     void checkSpace(long byteCount, Consumer<Optional<Failed>> callback) {
         monitor.runOperation(
-                onResult -> loop.offloadFileAccess(() -> directory.checkSpace(byteCount), onResult),
+                onResult -> loop.offloadFileAccess(
+                        () -> {
+                            long freeBytes = directory.readFreeBytes();
+                            return SpoolDirectory.checkSpace(byteCount, freeBytes)
+                                    .or(() -> account.checkSpace(byteCount, freeBytes));
+                        },
+                        onResult),
                 Optional.of(SpoolMonitor.STALLED),
                 callback);
     }
@@ -74,6 +88,7 @@ final class SpoolFile {
     /** Deletes the file.  */
     void close() {
         isClosed = true;
+        account.close();
         FileChannel openChannel = channel;
         if (openChannel != null && !isWriting) {
             new FileSource(loop, openChannel, 0).close();
@@ -96,7 +111,9 @@ final class SpoolFile {
 
     private Optional<Failed> writeContent(Payload content) {
         try {
-            Optional<Failed> shortage = directory.checkSpace(content.getLength());
+            long freeBytes = directory.readFreeBytes();
+            Optional<Failed> shortage = SpoolDirectory.checkSpace(content.getLength(), freeBytes)
+                    .or(() -> account.reserveSpace(content.getLength(), freeBytes));
             if (shortage.isPresent()) {
                 return shortage;
             }

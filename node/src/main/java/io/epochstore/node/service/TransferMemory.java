@@ -15,7 +15,10 @@ public final class TransferMemory {
     static final int BLOCK_BYTES = 64 << 10;
 
     /** An upload fills one block while it spools another. A download holds one, and TLS holds a copy of it. */
-    static final int BASE_BYTES = 2 * BLOCK_BYTES;
+    public static final int BASE_BYTES = 2 * BLOCK_BYTES;
+
+    /** Covers the objects of an upload. */
+    private static final int SINGLE_BLOCK_OVERHEAD_BYTES = 2 << 10;
 
     private static final long MAX_UPLOAD_BYTES = 32 << 20;
 
@@ -24,10 +27,11 @@ public final class TransferMemory {
     private final MemoryAccount baseAccount;
     private final MemoryAccount extraAccount;
 
-    TransferMemory(MemoryBudget budget, long capacityBytes) {
+    /** {@code basePriority} is {@link Priority#BULK} on a loop whose small requests must keep their part of the budget. */
+    TransferMemory(MemoryBudget budget, long capacityBytes, Priority basePriority) {
         this.budget = budget;
         this.capacityBytes = capacityBytes;
-        baseAccount = budget.openAccount(Priority.INTERACTIVE);
+        baseAccount = budget.openAccount(basePriority);
         extraAccount = budget.openAccount(Priority.BULK);
     }
 
@@ -35,6 +39,12 @@ public final class TransferMemory {
     @Nullable
     Failed reserveBase() {
         return reserveBase(budget, baseAccount, BASE_BYTES);
+    }
+
+    /** As {@link #reserveBase()}, for an upload that is never spooled and has one block of {@code byteCount}. */
+    @Nullable
+    Failed reserveSingleBlock(int byteCount) {
+        return reserveBase(budget, baseAccount, SINGLE_BLOCK_OVERHEAD_BYTES + byteCount);
     }
 
     /** As {@link #reserveBase()}, for a transfer that needs {@code byteCount} in an interactive {@code account} and never more. */

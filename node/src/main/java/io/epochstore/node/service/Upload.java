@@ -1,13 +1,18 @@
 package io.epochstore.node.service;
 
+import io.epochstore.client.Evidence;
+import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.PutResult;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.BlobRequest.ExchangeWriteAge;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +79,9 @@ public final class Upload {
     /** The result of a write in which no replica verified the content. The client gets it only if its content is right. */
     private @Nullable PutResult unverifiedResult;
 
+    /** Whether {@link #unverifiedResult} precedes the last byte, from which the retention counts. */
+    private boolean needsRenewal;
+
     /** Set once the write is one of the node's {@link DetachableWrites}. */
     private @Nullable Digest detachableDigest;
 
@@ -90,27 +98,31 @@ public final class Upload {
     public void start() {
         Failed refusal = UploadRequest.findSizeExcess(request.expectedSize());
         if (refusal == null) {
-            refusal = memory.reserveBase();
+            refusal = buffer.isSingleBlock()
+                    ? memory.reserveSingleBlock((int) request.expectedSize())
+                    : memory.reserveBase();
         }
         if (refusal != null) {
             finish(refusal);
         } else {
             // A mistyped namespace must not cost the whole content.
-            service.resolveNamespace(_ -> prepareBuffer(), this::finish);
+            service.resolveOpenNamespace(this::prepareBuffer, this::finish);
         }
     }
 
-    private void prepareBuffer() {
+    private void prepareBuffer(Namespace namespace) {
         if (state != State.STARTING) {
             return;
         }
+        file.setNamespace(namespace);
         if (request.expectedDigest() == null || isDetachable) {
             buffer.startHashing();
         }
         if (request.expectedSize() > memory.getMaxUploadBytes()) {
             buffer.startSpooling();
             file.checkSpace(
-                    request.expectedSize(), failure -> failure.ifPresentOrElse(this::finish, this::beginContent));
+                    request.expectedSize(),
+                    failure -> failure.ifPresentOrElse(this::handleSpoolFailure, this::beginContent));
         } else {
             beginContent();
         }
@@ -226,6 +238,8 @@ public final class Upload {
         Failed mismatch = request.findMismatch(digest, buffer.getSize());
         if (mismatch != null) {
             finish(mismatch);
+        } else if (needsRenewal) {
+            renewClaim(digest);
         } else if (unverifiedResult != null) {
             finish(unverifiedResult);
         } else {
@@ -241,6 +255,21 @@ public final class Upload {
                 source.permitLastChunk();
             }
         }
+    }
+
+    /** The earlier write has verified the copies. Their claim may have ended since, and then the blob is written again. */
+    private void renewClaim(Digest digest) {
+        state = State.SAVING;
+        needsRenewal = false;
+        service.findMissing(List.of(digest), Evidence.INDEX, result -> {
+            if (state == State.SAVING) {
+                if (!(result instanceof ExistenceResult.Checked checked
+                        && checked.missing().isEmpty())) {
+                    unverifiedResult = null;
+                }
+                saveContent(digest);
+            }
+        });
     }
 
     /** A load balancer may send the client's next request to another node. */
@@ -279,6 +308,7 @@ public final class Upload {
             abortWrite();
             if (result instanceof PutResult.Saved) {
                 unverifiedResult = result;
+                needsRenewal = state == State.RECEIVING;
                 buffer.startHashing();
             }
         }
@@ -305,8 +335,10 @@ public final class Upload {
         }
     }
 
+    /** Another node can take the upload, unless the replicas lack the space too. */
     private void handleSpoolFailure(Failed failure) {
-        finish(failure);
+        boolean isLocalShortage = failure.code() == ErrorCode.NO_SPACE && !service.client.isClusterFull();
+        finish(isLocalShortage ? new Failed(ErrorCode.UNAVAILABLE, failure.message()) : failure);
         abortWrite();
     }
 

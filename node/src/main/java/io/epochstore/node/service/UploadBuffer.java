@@ -84,6 +84,11 @@ final class UploadBuffer {
         return freeBlockBytes;
     }
 
+    /** Whether the content has a known size that fits one small block, which is then no larger. */
+    boolean isSingleBlock() {
+        return expectedSize >= 0 && expectedSize <= SMALL_BLOCK_BYTES;
+    }
+
     boolean isHashing() {
         return isHashing;
     }
@@ -200,7 +205,8 @@ final class UploadBuffer {
                     .slice(blockOffset, chunkBytes)
                     .clear();
         } else {
-            block = ByteBufAllocator.DEFAULT.directBuffer(SMALL_BLOCK_BYTES, SMALL_BLOCK_BYTES);
+            int blockBytes = isSingleBlock() ? (int) expectedSize : SMALL_BLOCK_BYTES;
+            block = ByteBufAllocator.DEFAULT.directBuffer(blockBytes, blockBytes);
         }
         blocks.add(block);
         heldBytes += block.capacity();

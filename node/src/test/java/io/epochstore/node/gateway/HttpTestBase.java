@@ -63,4 +63,12 @@ abstract class HttpTestBase extends ServiceTestBase {
                     .get();
         }
     }
+
+    /** Advances simulated time until the response has arrived. */
+    HttpResponse<String> getResponse(HttpRequest.Builder request) throws Exception {
+        runUntil(Duration.ZERO, () -> true);
+        var response = sendRequest(request);
+        runUntil(Duration.ofNanos(100_000), response::isDone);
+        return response.join();
+    }
 }

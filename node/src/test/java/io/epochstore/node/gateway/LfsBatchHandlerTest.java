@@ -5,8 +5,10 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.ClientConfig;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.BlobRequest.Write;
 import io.epochstore.http.AccessPolicy;
+import io.epochstore.http.Json;
 import io.epochstore.http.Router;
 import io.epochstore.node.service.UploadRequest;
 import io.epochstore.testkit.SimulatedLoop;
@@ -53,6 +55,34 @@ class LfsBatchHandlerTest extends HttpTestBase {
         var answer = sendBatchRequest();
         runUntil(Duration.ofMillis(1), answer::isDone);
         assertThat(answer.join().statusCode()).isEqualTo(200);
+    }
+
+    @Test
+    void refusesNewObjectsUnderARetentionButConfirmsStoredOnes() throws Exception {
+        var namespace = Namespace.createPermanent(ledger.getEpoch() + 1, "builds")
+                .withRetention(Duration.ofDays(1).toNanos());
+        ledger.publishNamespace(namespace);
+        namespaces = ledger.getMap().namespaces();
+        service = service.withNamespace("builds");
+        saveBlob(CONTENT);
+        startServer(new Router()
+                .addRoute(
+                        POST,
+                        "/ns/{namespace}" + BATCH_PATH,
+                        AccessPolicy.PUBLIC,
+                        LfsBatchHandler.MAX_BODY_BYTES,
+                        new LfsBatchHandler(service, AccessPolicy.PUBLIC, "http", null)));
+        String body =
+                "{\"operation\": \"upload\", \"objects\": [{\"oid\": \"%s\", \"size\": %d}, {\"oid\": \"%s\", \"size\": 1}]}"
+                        .formatted(DIGEST, CONTENT.length, "1".repeat(64));
+
+        var response = getResponse(
+                HttpRequest.newBuilder(createUri("/ns/builds" + BATCH_PATH)).POST(BodyPublishers.ofString(body)));
+
+        var objects = Json.MAPPER.readTree(response.body()).path("objects");
+        assertThat(objects).hasSize(2).noneMatch(object -> object.has("actions"));
+        assertThat(objects.get(0).has("error")).isFalse();
+        assertThat(objects.get(1).path("error").toString()).contains("403", "has a retention");
     }
 
     private void startServer() {

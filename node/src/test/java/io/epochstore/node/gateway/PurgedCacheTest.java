@@ -11,7 +11,6 @@ import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.Router;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,9 +60,6 @@ class PurgedCacheTest extends HttpTestBase {
     }
 
     private HttpResponse<String> getResponse(String path) throws Exception {
-        runUntil(Duration.ZERO, () -> true);
-        var response = sendRequest(HttpRequest.newBuilder(createUri(path)));
-        runUntil(Duration.ofNanos(100_000), response::isDone);
-        return response.join();
+        return getResponse(HttpRequest.newBuilder(createUri(path)));
     }
 }

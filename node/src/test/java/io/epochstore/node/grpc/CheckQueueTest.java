@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckQueueTest {
+    private static final long SHORT_DEADLINE_NANOS = CheckQueue.SLOT_NANOS / 2;
+
     private final Scheduler scheduler = new Scheduler(1);
     private long cpuWaitNanos;
     private final CheckQueue queue = new CheckQueue(scheduler.createLoop(), () -> cpuWaitNanos);
@@ -26,7 +28,7 @@ class CheckQueueTest {
         scheduler.runFor(Duration.ofMillis(1));
         assertThat(endActions).hasSize(CheckQueue.SLOT_COUNT + 1);
 
-        queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS, () -> false, endActions::add);
+        queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS, () -> SHORT_DEADLINE_NANOS, endActions::add);
         assertThat(endActions).hasSize(CheckQueue.SLOT_COUNT + 2);
     }
 
@@ -47,10 +49,11 @@ class CheckQueueTest {
         var isCancelled = new AtomicBoolean();
         int digestCount = CheckQueue.MAX_UNQUEUED_DIGESTS + 1;
         addLargeChecks(CheckQueue.SLOT_COUNT);
-        queue.addCheck(digestCount, isCancelled::get, _ -> startedNames.add("cancelled"));
-        queue.addCheck(digestCount, () -> false, _ -> startedNames.add("old"));
+        queue.addCheck(
+                digestCount, () -> isCancelled.get() ? 0 : SHORT_DEADLINE_NANOS, _ -> startedNames.add("cancelled"));
+        queue.addCheck(digestCount, () -> SHORT_DEADLINE_NANOS, _ -> startedNames.add("old"));
         scheduler.runFor(Duration.ofNanos(CheckQueue.MAX_ORDERED_WAIT_NANOS).plusMillis(1));
-        queue.addCheck(digestCount, () -> false, _ -> startedNames.add("new"));
+        queue.addCheck(digestCount, () -> SHORT_DEADLINE_NANOS, _ -> startedNames.add("new"));
         isCancelled.set(true);
 
         endActions.getFirst().run();
@@ -59,11 +62,30 @@ class CheckQueueTest {
         assertThat(startedNames).containsExactly("cancelled", "new");
     }
 
+    @Test
+    void checkWithALongDeadlineNeitherStarvesNorHidesCancelledOnes() {
+        List<String> startedNames = new ArrayList<>();
+        var isCancelled = new AtomicBoolean();
+        int digestCount = CheckQueue.MAX_UNQUEUED_DIGESTS + 1;
+        addLargeChecks(CheckQueue.SLOT_COUNT);
+        queue.addCheck(digestCount, () -> Long.MAX_VALUE, _ -> startedNames.add("long"));
+        queue.addCheck(
+                digestCount, () -> isCancelled.get() ? 0 : SHORT_DEADLINE_NANOS, _ -> startedNames.add("cancelled"));
+        scheduler.runFor(Duration.ofNanos(CheckQueue.MAX_ORDERED_WAIT_NANOS).plusMillis(1));
+        queue.addCheck(digestCount, () -> SHORT_DEADLINE_NANOS, _ -> startedNames.add("new"));
+        isCancelled.set(true);
+
+        endActions.getFirst().run();
+        scheduler.runFor(Duration.ofMillis(1));
+
+        assertThat(startedNames).containsExactly("cancelled", "long");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void slotPausesAfterAWaitForCpusOnlyWhileChecksAreCancelled(boolean hasCancellation) {
         addLargeChecks(CheckQueue.SLOT_COUNT);
-        queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS + 1, () -> hasCancellation, onEnd -> {
+        queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS + 1, () -> hasCancellation ? 0 : SHORT_DEADLINE_NANOS, onEnd -> {
             if (!hasCancellation) {
                 endActions.add(onEnd);
             }
@@ -82,7 +104,7 @@ class CheckQueueTest {
 
     private void addLargeChecks(int checkCount) {
         for (int index = 0; index < checkCount; index++) {
-            queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS + 1, () -> false, endActions::add);
+            queue.addCheck(CheckQueue.MAX_UNQUEUED_DIGESTS + 1, () -> SHORT_DEADLINE_NANOS, endActions::add);
         }
     }
 }

@@ -342,8 +342,45 @@ class UploadTest extends ServiceTestBase {
 
         assertFails(
                 startUpload(new UploadRequest(null, UploadRequest.UNKNOWN_SIZE, null), createContent(9 << 20)),
-                ErrorCode.NO_SPACE);
+                ErrorCode.UNAVAILABLE);
         assertSaves(startPut(createContent(BLOB_BYTES)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void slowDuplicateIsRetainedFromItsLastByte(boolean hasClaimEnded) {
+        Namespace namespace = switchToNewNamespace();
+        byte[] content = createContent(BLOB_BYTES);
+        assertSaves(startPut(content));
+        TestWriter writer = startPut(content);
+        writer.endOffset = BLOB_BYTES / 2;
+        scheduler.runFor(Duration.ofSeconds(2));
+        long generation = ledger.getEpoch() + 1;
+        Namespace laterNamespace = namespace.withOpenGeneration(generation);
+        ledger.publishNamespace(hasClaimEnded ? laterNamespace.withCutoff(generation) : laterNamespace);
+        scheduler.runFor(Duration.ofSeconds(2));
+        sentRequests.clear();
+
+        writer.endOffset = BLOB_BYTES;
+        assertSaves(writer);
+
+        assertThat(sentRequests.stream().anyMatch(OpenUpload.class::isInstance))
+                .as("a second write")
+                .isEqualTo(hasClaimEnded);
+        ledger.publishNamespace(laterNamespace.withCutoff(generation));
+        scheduler.runFor(Duration.ofSeconds(2));
+        assertSaves(writer);
+    }
+
+    @Test
+    void smallUploadReservesOnlyItsSize() {
+        TestWriter writer = startPut(createContent(1000));
+        writer.endOffset = 1;
+        scheduler.runFor(Duration.ofSeconds(1));
+
+        assertThat(service.getBudget().getUsedBytes()).isLessThan(4096);
+        writer.endOffset = 1000;
+        assertSaves(writer);
     }
 
     @Test
