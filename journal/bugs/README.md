@@ -7,6 +7,10 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 - [full-cluster-expires-checked-blobs](full-cluster-expires-checked-blobs.md)
 - [node-outage-expires-checked-blobs](node-outage-expires-checked-blobs.md)
+- [old-disk-serves-purged-blob](old-disk-serves-purged-blob.md)
+- [cut-off-node-reports-lifted-quota](cut-off-node-reports-lifted-quota.md)
+- [quota-refuses-renewal-during-drain](quota-refuses-renewal-during-drain.md)
+- [quota-refuses-duplicate-after-crash](quota-refuses-duplicate-after-crash.md)
 - [corrupt-unsaved-write-blocks-partition](corrupt-unsaved-write-blocks-partition.md)
 - [declared-drained-node-keeps-blobs](declared-drained-node-keeps-blobs.md)
 - [declared-loss-skips-drained-holder](declared-loss-skips-drained-holder.md)
@@ -278,6 +282,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Java client and overload
 
+- [refused-put-blames-local-file](refused-put-blames-local-file.md)
+- [put-async-confirms-unsaved-content](put-async-confirms-unsaved-content.md)
 - [blocked-streams-hang-other-transfers](blocked-streams-hang-other-transfers.md)
 - [client-loses-map-after-one-exception](client-loses-map-after-one-exception.md)
 - [client-overloaded-below-limit](client-overloaded-below-limit.md)
@@ -308,6 +314,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## HTTP, gRPC and Git LFS
 
+- [lfs-prune-trusts-other-namespace](lfs-prune-trusts-other-namespace.md)
+- [lfs-prune-deletes-only-copy-in-outage](lfs-prune-deletes-only-copy-in-outage.md)
+- [full-cluster-stalls-batch-writes](full-cluster-stalls-batch-writes.md)
 - [limited-token-fills-disks-by-spool](limited-token-fills-disks-by-spool.md)
 - [absent-blobs-overflow-batch-read](absent-blobs-overflow-batch-read.md)
 - [tree-revalidates-purged-file](tree-revalidates-purged-file.md)
@@ -442,6 +451,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 ## Credentials
 
 - [concurrent-revocations-keep-token-valid](concurrent-revocations-keep-token-valid.md)
+- [limited-token-corrupts-shared-upload](limited-token-corrupts-shared-upload.md)
+- [limited-token-reserves-all-space](limited-token-reserves-all-space.md)
 - [credential-checks-omit-retired-gateways](credential-checks-omit-retired-gateways.md)
 - [expired-certificate-node-stays-up](expired-certificate-node-stays-up.md)
 - [java-client-keeps-removed-ca](java-client-keeps-removed-ca.md)
@@ -452,6 +463,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Upgrades
 
+- [old-client-reports-incompatible-version](old-client-reports-incompatible-version.md)
 - [declared-loss-hangs-with-old-ledger](declared-loss-hangs-with-old-ledger.md)
 - [old-follower-counts-corrupt-copy](old-follower-counts-corrupt-copy.md)
 - [old-ledger-hides-wait-of-declared-loss](old-ledger-hides-wait-of-declared-loss.md)

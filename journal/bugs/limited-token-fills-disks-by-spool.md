@@ -6,10 +6,10 @@
 
 **Cause.** No quota counts a body before it is saved, and the spool could grow to the reserve at which the store refuses writes.
 
-**Fix.** `SpoolAccount` lets a namespace with a quota spool only as much as stays free. Several uploads together get at most the quota, or 1 GiB. A full spool now answers 503, so that clients try another node, unless the cluster is full too.
+**Fix.** `UnsavedSpace` lets a namespace with a quota spool only as much as stays free. Several uploads together get at most the quota, or 1 GiB. A full spool now answers 503, so that clients try another node, unless the cluster is full too.
 
 **Rejected.** Refusing every upload of a flagged namespace at its start: a quota must accept duplicates, and a token can repeat a saved blob.
 
 **Cost.** In a namespace with a quota, a large upload needs twice its size free on its gateway.
 
-**Test.** `SpoolAccountTest`, `UploadTest.failsUploadThatCannotBeSpooled`, and `bin/reproduce limited-token-fills-disks-by-spool`.
+**Test.** `UnsavedSpaceTest`, `UploadTest.failsUploadThatCannotBeSpooled`, and `bin/reproduce limited-token-fills-disks-by-spool`.

@@ -6,6 +6,6 @@
 
 **Cause.** It requests such a name as `./NAME`, and the handler refused the segment `.`.
 
-**Fix.** The handler ignores that segment, as `TreePath.parse` does.
+**Fix.** The handler ignores that segment, as `TreePath.parse` does. That alone made rclone omit the files of such a directory without an error, since their links did not resolve below the requested path. So the links of such a listing repeat the dot, encoded.
 
-**Test.** `TreeHandlerTest.ignoresTheDotThatRclonePutsBeforeAColon`, and `bin/reproduce rclone-fails-on-colon-in-tree`.
+**Test.** Two tests in `TreeHandlerTest`, and `bin/reproduce rclone-fails-on-colon-in-tree`.

@@ -111,19 +111,24 @@ public final class EpochstoreClient implements AutoCloseable {
                 (loop, callback) -> selectClient(loop).put(content, callback), EpochstoreClient::requireSaved);
     }
 
-    /**
-     * Saves {@code content} without hashing it again. A wrong {@code digest} fails with {@code DIGEST_MISMATCH}, unless a blob
-     * with that digest is saved already.
-     */
+    /** Saves {@code content}, and hashes it only if no replica has to receive it. A wrong {@code digest} fails with {@code DIGEST_MISMATCH}. */
     public CompletableFuture<PutResult.Saved> putAsync(Digest digest, byte[] content) {
         return submitOperation(
-                (loop, callback) -> selectClient(loop).put(digest, content, callback), EpochstoreClient::requireSaved);
+                (loop, callback) -> selectClient(loop).putVerified(digest, BlobSource.fromBytes(content), callback),
+                EpochstoreClient::requireSaved);
     }
 
-    /** As {@link #putAsync(Digest, byte[])}, for a source that {@code sourceFactory} creates on the loop that will read it. */
+    /** As {@link #putAsync(Digest, byte[])}, for a source that {@code sourceFactory} creates on the loop that will read it. One that {@linkplain BlobSource#isTrusted is trusted} is never hashed here. */
     public PutResult.Saved put(Digest digest, Function<EventLoop, BlobSource> sourceFactory) {
         return pool.awaitResult(() -> submitOperation(
-                (loop, callback) -> selectClient(loop).put(digest, sourceFactory.apply(loop.eventLoop()), callback),
+                (loop, callback) -> {
+                    BlobSource source = sourceFactory.apply(loop.eventLoop());
+                    if (source.isTrusted()) {
+                        selectClient(loop).put(digest, source, callback);
+                    } else {
+                        selectClient(loop).putVerified(digest, source, callback);
+                    }
+                },
                 EpochstoreClient::requireSaved));
     }
 
@@ -148,8 +153,9 @@ public final class EpochstoreClient implements AutoCloseable {
                                 .put(new FileSource(loop.eventLoop(), channel, size, true, readError::set), callback),
                         EpochstoreClient::requireSaved));
             } catch (IOException | RuntimeException e) {
+                IOException cause = readError.get();
                 channel.close();
-                throwIfPresent(readError.get());
+                throwIfPresent(cause);
                 throw e;
             }
         } catch (IOException e) {

@@ -4,6 +4,9 @@ package io.epochstore.client;
 public enum Evidence {
     /** Its index, without disk I/O. Damage that no read or scrub has detected counts as a copy. */
     INDEX,
+
+    /** As {@link #INDEX}, but one replica's claim suffices, without the ledger's majority. That shows the blob's namespace, and not that it is saved. */
+    CLAIM,
     /**
      * The whole copy, which it reads from its disk and verifies, unless it has verified or written it within {@code
      * verification_max_age}. In a namespace with a retention, the indexes of all three replicas suffice instead (R10).
@@ -16,5 +19,9 @@ public enum Evidence {
      */
     CONTENT_WITHOUT_MAJORITY,
     /** As {@link #CONTENT}, but the copies are read in every namespace and at any age, as a write reads them. */
-    CONTENT_ALWAYS
+    CONTENT_ALWAYS;
+
+    boolean readsContent() {
+        return this != INDEX && this != CLAIM;
+    }
 }

@@ -78,7 +78,7 @@ final class ExistenceBatch {
             return;
         }
         int startIndex = nextIndex;
-        int digestCount = evidence != Evidence.INDEX ? VERIFIED_SLICE_DIGEST_COUNT : SLICE_DIGEST_COUNT;
+        int digestCount = evidence.readsContent() ? VERIFIED_SLICE_DIGEST_COUNT : SLICE_DIGEST_COUNT;
         nextIndex = Math.min(startIndex + digestCount, digests.size());
         long startNanos = context.loop.readNanos();
         runningSliceCount++;
@@ -96,7 +96,7 @@ final class ExistenceBatch {
 
     private boolean canStartSlice() {
         return nextIndex < digests.size()
-                && (evidence == Evidence.INDEX
+                && (!evidence.readsContent()
                         || (runningSliceCount < MAX_RUNNING_VERIFIED_SLICES
                                 && failedSliceCount < MAX_FAILED_VERIFIED_SLICES));
     }
@@ -118,7 +118,7 @@ final class ExistenceBatch {
                 && sliceVerdicts.contains(Verdict.UNDECIDED)) {
             failedSliceCount++;
         }
-        if (evidence != Evidence.INDEX && canStartSlice()) {
+        if (evidence.readsContent() && canStartSlice()) {
             startNextSlice();
         } else if (runningSliceCount == 0 && !canStartSlice()) {
             finish();

@@ -181,7 +181,7 @@ final class ExistenceCheck extends LookupOperation {
     /** The verification of a large blob ends by the deadline of its write, which grows with the size. */
     @Override
     long getDeadlineNanos() {
-        return evidence != Evidence.INDEX && runningCompletionCount > 0
+        return evidence.readsContent() && runningCompletionCount > 0
                 ? context.loop.readNanos() + context.timeoutNanos
                 : super.getDeadlineNanos();
     }
@@ -207,6 +207,10 @@ final class ExistenceCheck extends LookupOperation {
         }
         Peer holder = answers.findPeer(Answer.ACKNOWLEDGED);
         holder = holder == null ? answers.findPeer(Answer.HELD) : holder;
+        if (holder != null && evidence == Evidence.CLAIM) {
+            decideEntry(entry, Verdict.SAVED);
+            return;
+        }
         if (holder == null && checkAbsence(answers)) {
             decideEntry(entry, Verdict.MISSING);
             return;
@@ -268,7 +272,7 @@ final class ExistenceCheck extends LookupOperation {
                         .computeIfAbsent(
                                 new QueryGroup(
                                         answers.route.getPeer(index),
-                                        evidence != Evidence.INDEX && !entry.needsAllMembers),
+                                        evidence.readsContent() && !entry.needsAllMembers),
                                 _ -> new ArrayList<>())
                         .add(new DigestQuery(entry, answers, index));
             }

@@ -23,6 +23,7 @@ public final class FileSource implements BlobSource {
     private final long size;
     private final boolean isWholeFile;
     private final Consumer<IOException> errorListener;
+    private volatile boolean isClosed;
 
     public FileSource(EventLoop loop, FileChannel channel, long size) {
         this(loop, channel, size, false, _ -> {});
@@ -64,6 +65,7 @@ public final class FileSource implements BlobSource {
     /** Closes the file off the loop, since the last close of a deleted file frees its blocks. */
     @Override
     public void close() {
+        isClosed = true;
         loop.offloadFileAccess(this::closeChannel, _ -> {});
     }
 
@@ -84,7 +86,10 @@ public final class FileSource implements BlobSource {
             }
             return new ChunkResult.Chunk(new Payload(List.of(content.writerIndex(length))).retain());
         } catch (IOException e) {
-            errorListener.accept(e);
+            // A read that the end of the write has interrupted says nothing about the file.
+            if (!isClosed) {
+                errorListener.accept(e);
+            }
             return new Failed(ErrorCode.UNAVAILABLE, "cannot read the file at offset=%d: %s".formatted(offset, e));
         } finally {
             content.release();

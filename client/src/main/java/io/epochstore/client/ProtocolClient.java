@@ -8,7 +8,6 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NodeInfo;
-import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -135,13 +134,41 @@ public final class ProtocolClient {
     /**
      * Writes content whose digest the caller has computed. A replica verifies the content that it receives. But above {@link
      * Limits#MAX_INLINE_BYTES} it receives none if it holds {@code digest} already, so a caller that must detect every
-     * mismatch hashes the content itself.
+     * mismatch uses {@link #putVerified}.
      */
     public void put(Digest digest, BlobSource source, Consumer<PutResult> callback) {
         Objects.requireNonNull(digest, "digest");
         if (admitWrite(source, callback)) {
             startWrite(digest, false, source, countCall(callback));
         }
+    }
+
+    /** As {@link #put(Digest, BlobSource, Consumer)}, but detects every mismatch. It hashes content that no replica receives. */
+    public void putVerified(Digest digest, BlobSource source, Consumer<PutResult> callback) {
+        Objects.requireNonNull(digest, "digest");
+        if (!admitWrite(source, callback)) {
+            return;
+        }
+        Consumer<PutResult> completion = countCall(callback);
+        if (!config.forwardsWrites()) {
+            WriteOperation.startWrite(
+                    context,
+                    new WriteTarget(namespaceName, digest, false, false, true),
+                    source,
+                    WriteOperation.NEWEST_EPOCH,
+                    completion);
+            return;
+        }
+        transfers.computeDigest(
+                source,
+                contentDigest -> {
+                    if (contentDigest.equals(digest)) {
+                        startWrite(digest, true, source, completion);
+                    } else {
+                        failWrite(source, WriteTarget.createMismatch(contentDigest, digest), completion);
+                    }
+                },
+                error -> failWrite(source, error, completion));
     }
 
     /** Writes with {@code epoch} and does not retry, so an old epoch gets the replicas' {@code STALE_EPOCH}. */
@@ -161,15 +188,10 @@ public final class ProtocolClient {
         new WriteAgeQuery(callback).start(context, new BlobRequest.ExchangeWriteAge(digest, ageMillis));
     }
 
-    /** Whether the known map has fewer active nodes with space than a write needs. */
+    /** See {@link ClusterMap#isFull}. False without a map. */
     public boolean isClusterFull() {
         ClusterMap map = context.router.findMap();
-        return map != null
-                && map.nodes().stream()
-                                .filter(node -> node.state() == NodeState.ACTIVE && !node.isFull())
-                                .count()
-                        < ReplicaSet.SIZE - 1
-                && map.nodes().stream().anyMatch(NodeInfo::isFull);
+        return map != null && map.isFull();
     }
 
     /**

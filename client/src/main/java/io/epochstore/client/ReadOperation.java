@@ -8,6 +8,7 @@ import io.epochstore.client.routing.Route;
 import io.epochstore.client.routing.TrafficClass;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
@@ -609,7 +610,13 @@ sealed class ReadOperation extends LookupOperation permits HotRead {
 
     /** Finishes the read and returns true if {@code response} is valid content. Records a failure. */
     private boolean acceptContent(Peer peer, Response response) {
-        if (response instanceof Content content) {
+        ClusterMap map = context.router.findMap();
+        if (response instanceof Content && map != null && map.namespaces().isPurged(query.digest())) {
+            // R8: the node may run on a disk from before the purge.
+            recordFailure(new Failure(
+                    ErrorCode.UNAVAILABLE,
+                    "%s still has the purged digest=%s".formatted(peer.getEndpoint(), query.digest())));
+        } else if (response instanceof Content content) {
             if (query.isValid(content)) {
                 context.cacheHints.recordRead(query.digest(), content.cacheCount());
                 query.observeContent(content);

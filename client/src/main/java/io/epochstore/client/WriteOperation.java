@@ -75,6 +75,8 @@ final class WriteOperation extends ClientOperation {
     /** Set while the content is being hashed. */
     private @Nullable Runnable hashCanceller;
 
+    private Runnable verificationListener = this::advance;
+
     private WriteOperation(
             OperationContext context,
             WriteTarget target,
@@ -224,7 +226,12 @@ final class WriteOperation extends ClientOperation {
     @Override
     void handleDeadline(Failure failure) {
         ErrorCode code = switch (failure.code()) {
-            case NO_QUORUM, NO_SPACE -> failure.code();
+            case NO_QUORUM -> failure.code();
+            // With one full member, the cause is whatever has kept the other two from saving the blob.
+            case NO_SPACE ->
+                replicas.stream().filter(ReplicaWrite::lacksSpace).count() >= ReplicaSet.WRITE_QUORUM
+                        ? failure.code()
+                        : ErrorCode.UNAVAILABLE;
             // A silent member may have the blob, whose write no quota refuses.
             case QUOTA_EXCEEDED -> isRefusedByQuota() ? failure.code() : ErrorCode.UNAVAILABLE;
             default -> isClientRefusal(failure.code()) ? failure.code() : ErrorCode.UNAVAILABLE;
@@ -249,7 +256,7 @@ final class WriteOperation extends ClientOperation {
 
     /** Whether the content may add or renew a claim without being sent. */
     boolean isContentTrusted() {
-        return isContentVerified || source.isTrusted();
+        return isContentVerified || (source.isTrusted() && !target.mustVerifyContent());
     }
 
     /** Called once a replica or this client has compared the whole content with the digest. */
@@ -276,11 +283,9 @@ final class WriteOperation extends ClientOperation {
                             if (contentDigest.equals(digest)) {
                                 recordVerification();
                                 recordUploadProgress(context.loop.readNanos());
-                                advance();
+                                verificationListener.run();
                             } else {
-                                abort(new Failed(
-                                        ErrorCode.DIGEST_MISMATCH,
-                                        "the content has digest=%s, expected %s".formatted(contentDigest, digest)));
+                                abort(WriteTarget.createMismatch(contentDigest, digest));
                             }
                         },
                         this::abort);
@@ -308,6 +313,10 @@ final class WriteOperation extends ClientOperation {
             firstAcknowledgmentNanos = context.loop.readNanos();
         }
         if (!isSaved && countAcknowledgments(epoch, false) >= ReplicaSet.WRITE_QUORUM) {
+            if (target.mustVerifyContent() && !tryVerifyContent()) {
+                verificationListener = () -> handleAcknowledgment(replica, storedEpoch);
+                return;
+            }
             isSaved = true;
             if (source.getSize() <= Limits.MAX_INLINE_BYTES) {
                 context.router.getWriteLatency().recordSavedWrite(context.loop.readNanos() - startNanos);
@@ -379,6 +388,7 @@ final class WriteOperation extends ClientOperation {
         if (code == ErrorCode.DIGEST_MISMATCH
                 || code == ErrorCode.TOO_LARGE
                 || (code == ErrorCode.QUOTA_EXCEEDED && isRefusedByQuota())
+                || (code == ErrorCode.NO_SPACE && isRefusedByFullCluster())
                 || checkRefusal(failure, peer, context.router.findRoute(digest))
                 || (isStale && fixedEpoch != NEWEST_EPOCH)) {
             abort(new Failed(code, failure.message()));
@@ -394,16 +404,27 @@ final class WriteOperation extends ClientOperation {
     }
 
     /**
-     * Whether the blob is new to the namespace at every live member. If one has it, sync may bring it to another before the
+     * Whether the blob is new to the namespace at every live member, and at two or more. If one has it, sync may bring it to another before the
      * deadline, and the write is then a renewal.
      */
     private boolean isRefusedByQuota() {
         Route route = context.router.findRoute(digest);
         return route != null
+                && IntStream.range(0, ReplicaSet.SIZE).filter(route::isLive).count() >= ReplicaSet.WRITE_QUORUM
                 && IntStream.range(0, ReplicaSet.SIZE).filter(route::isLive).allMatch(index -> {
                     ReplicaWrite replica = findReplica(route.getPeer(index));
                     return replica != null && replica.isOverQuota(getFencingEpoch(route));
                 });
+    }
+
+    /** Whether every member lacks space, and no later map can offer a substitute. */
+    private boolean isRefusedByFullCluster() {
+        Route route = context.router.findRoute(digest);
+        return route != null
+                && IntStream.range(0, ReplicaSet.SIZE)
+                        .mapToObj(index -> findReplica(route.getPeer(index)))
+                        .allMatch(replica -> replica != null && replica.lacksSpace())
+                && route.getMap().isFull();
     }
 
     /** Ends the write, with {@code error} unless it is already saved. */

@@ -11,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isRenewal whether it completes an existence check, and so must not add a replica's own copy to the namespace (R2)
  * @param isDigestComputed whether the content is known to have the digest, and not only declared to
+ * @param mustVerifyContent whether the write is confirmed only once a replica or this client has hashed the content
  */
-record WriteTarget(String namespaceName, Digest digest, boolean isRenewal, boolean isDigestComputed) {
+record WriteTarget(
+        String namespaceName, Digest digest, boolean isRenewal, boolean isDigestComputed, boolean mustVerifyContent) {
+    WriteTarget(String namespaceName, Digest digest, boolean isRenewal, boolean isDigestComputed) {
+        this(namespaceName, digest, isRenewal, isDigestComputed, false);
+    }
+
     /** Returns the namespace, or null if {@code map} refuses the write. */
     @Nullable
     Namespace findNamespace(ClusterMap map) {
@@ -24,5 +30,11 @@ record WriteTarget(String namespaceName, Digest digest, boolean isRenewal, boole
         return map.namespaces().findOpenByName(namespaceName) == null
                 ? ClientOperation.createUnknownNamespaceError(map, namespaceName)
                 : new Failed(ErrorCode.PURGED, "an operator has purged digest=" + digest);
+    }
+
+    static Failed createMismatch(Digest contentDigest, Digest expectedDigest) {
+        return new Failed(
+                ErrorCode.DIGEST_MISMATCH,
+                "the content has digest=%s, expected %s".formatted(contentDigest, expectedDigest));
     }
 }

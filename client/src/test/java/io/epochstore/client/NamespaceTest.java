@@ -7,6 +7,7 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.ListedBlob;
 import io.epochstore.core.map.Namespace;
+import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.BlobRequest.CheckDigests;
 import io.epochstore.core.message.BlobRequest.Put;
@@ -14,6 +15,7 @@ import io.epochstore.core.message.ErrorCode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +81,52 @@ class NamespaceTest {
     void reportsNoQuotaWhileAMemberThatMayHaveTheBlobIsUnreachable() {
         publishNamespace(SHOW);
         cluster.failRequests(Put.class, ErrorCode.QUOTA_EXCEEDED, 1);
+        cluster.failRequests(Put.class, ErrorCode.UNREACHABLE, 2, 3);
+
+        assertFailed(putBlob(), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void fullClusterRefusesAWriteAtOnce() {
+        cluster.publishEpoch(cluster.getMap().getAssignment(0), node -> node.withFull(true));
+        cluster.client.replaceMap(cluster.getMap());
+        cluster.failRequests(Put.class, ErrorCode.NO_SPACE, 1, 2, 3);
+
+        assertFailed(cluster.put(new byte[1]), ErrorCode.NO_SPACE);
+        assertThat(cluster.lastLatency).isLessThan(Duration.ofMillis(100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {65_537, 3_000_000})
+    void savedBlobConfirmsNoOtherContentUnderItsDigest(int size) {
+        byte[] content = new byte[size];
+        Digest digest = cluster.storeBlob(content, 1, 2, 3);
+        byte[] editedContent = content.clone();
+        editedContent[0]++;
+
+        assertFailed(
+                cluster.<PutResult>await(
+                        callback -> cluster.client.putVerified(digest, BlobSource.fromBytes(editedContent), callback)),
+                ErrorCode.DIGEST_MISMATCH);
+        assertThat(cluster.<PutResult>await(
+                        callback -> cluster.client.putVerified(digest, BlobSource.fromBytes(content), callback)))
+                .isInstanceOf(PutResult.Saved.class);
+        assertThat(listRequests(Put.class)).isEmpty();
+    }
+
+    @Test
+    void returnsNoPurgedBlobFromAnOldDisk() {
+        Digest digest = cluster.storeBlob(new byte[10], 1, 2, 3);
+        client.replaceMap(
+                cluster.getMap().withNamespaces(NamespaceTable.INITIAL.withChanges(List.of(), Map.of(digest, 1L))));
+
+        assertFailed(cluster.get(digest), ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void oneFullMemberDoesNotHideAnOutage() {
+        publishNamespace(SHOW);
+        cluster.failRequests(Put.class, ErrorCode.NO_SPACE, 1);
         cluster.failRequests(Put.class, ErrorCode.UNREACHABLE, 2, 3);
 
         assertFailed(putBlob(), ErrorCode.UNAVAILABLE);

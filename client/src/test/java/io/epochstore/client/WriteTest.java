@@ -395,7 +395,8 @@ class WriteTest {
     @ParameterizedTest
     @ValueSource(strings = {"NO_QUORUM", "NO_SPACE", "UNAUTHORIZED"})
     void reportsTheMostSpecificErrorAtTheDeadline(ErrorCode code) {
-        cluster.failRequests(Put.class, code, 1);
+        // One full member beside a silent one is an outage, which a substitute will end.
+        cluster.failRequests(Put.class, code, code == ErrorCode.NO_SPACE ? new int[] {1, 3} : new int[] {1});
         cluster.getLoop(2).kill();
 
         assertFailed(cluster.put(content), code);
@@ -411,7 +412,7 @@ class WriteTest {
             cluster.getLoop(3).kill();
         }
 
-        assertFailed(cluster.put(blob), ErrorCode.NO_SPACE);
+        assertFailed(cluster.put(blob), isThirdReplicaSilent ? ErrorCode.UNAVAILABLE : ErrorCode.NO_SPACE);
 
         assertThat(cluster.getReplica(1).blobs).isEmpty();
     }

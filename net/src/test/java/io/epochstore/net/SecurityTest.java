@@ -141,6 +141,7 @@ class SecurityTest {
                     new BlobRequest.Commit(1, namespaceId, DIGEST, 0, 0, false),
                     new BlobRequest.CheckDigests(1, namespaceId, List.of(DIGEST), false, false),
                     new BlobRequest.ListBlobs(1, namespaceId, DIGEST, 1),
+                    new BlobRequest.OpenUpload(1, DIGEST, 2 << 20, true, namespaceId),
                     new BlobRequest.Forward(1000, put),
                     new BlobRequest.Relay(1, server, 1000, put))) {
                 if (namespaceId == 5) {

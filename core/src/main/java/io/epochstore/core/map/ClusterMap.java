@@ -82,6 +82,15 @@ public record ClusterMap(
         return clusterVersion >= 5;
     }
 
+    /** Whether full nodes leave fewer active ones with space than a write needs. */
+    public boolean isFull() {
+        return nodes.stream().anyMatch(NodeInfo::isFull)
+                && nodes.stream()
+                                .filter(node -> node.state() == NodeState.ACTIVE && !node.isFull())
+                                .count()
+                        < ReplicaSet.WRITE_QUORUM;
+    }
+
     public boolean hasPlacement() {
         return !assignments.isEmpty();
     }

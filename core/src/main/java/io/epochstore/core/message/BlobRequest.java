@@ -350,6 +350,11 @@ public sealed interface BlobRequest extends Request {
         public OpenUpload(long uploadId, Digest digest, long size) {
             this(uploadId, digest, size, false, Claim.DEFAULT_NAMESPACE_ID);
         }
+
+        /** Whether {@code sharingNamespaceId} is stated. A forwarded upload has the default values, whatever its namespace. */
+        public boolean hasNamespace() {
+            return mayShare || sharingNamespaceId != Claim.DEFAULT_NAMESPACE_ID;
+        }
     }
 
     /** Deletes what an upload has staged. Answered by {@link Response.Done}. */

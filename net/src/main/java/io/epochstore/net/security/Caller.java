@@ -111,18 +111,21 @@ public final class Caller {
         return switch (request) {
             case BlobRequest.Forward forward -> checkNamespace(forward.write(), namespaces);
             case BlobRequest.Relay relay -> checkNamespace(relay.getRequest(), namespaces);
-            case BlobRequest.InNamespace scoped -> {
-                Namespace namespace = namespaces.findById(scoped.namespaceId());
-                if (namespace == null) {
-                    // The client's map may be the newer one.
-                    yield new Failure(
-                            ErrorCode.UNAVAILABLE, "the node's map has no namespaceId=" + scoped.namespaceId());
-                }
-                String error = tokenGrant.findNamespaceError(namespace.name());
-                yield error == null ? null : new Failure(ErrorCode.UNAUTHORIZED, error);
-            }
+            case BlobRequest.InNamespace scoped -> checkNamespace(scoped.namespaceId(), namespaces);
+            case BlobRequest.OpenUpload open
+            when open.hasNamespace() -> checkNamespace(open.sharingNamespaceId(), namespaces);
             default -> null;
         };
+    }
+
+    private @Nullable Failure checkNamespace(long namespaceId, NamespaceTable namespaces) {
+        Namespace namespace = namespaces.findById(namespaceId);
+        if (namespace == null) {
+            // The client's map may be the newer one.
+            return new Failure(ErrorCode.UNAVAILABLE, "the node's map has no namespaceId=" + namespaceId);
+        }
+        String error = tokenGrant.findNamespaceError(namespace.name());
+        return error == null ? null : new Failure(ErrorCode.UNAUTHORIZED, error);
     }
 
     private @Nullable String checkToken(TokenAuthorizer currentTokens) {

@@ -1,6 +1,8 @@
 package io.epochstore.node.gateway;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.epochstore.client.Evidence;
+import io.epochstore.client.ExistenceResult;
 import io.epochstore.client.Failed;
 import io.epochstore.client.GetResult;
 import io.epochstore.core.Digest;
@@ -218,18 +220,48 @@ record LfsBatchHandler(
                 : createSizeError(pointer, savedSize);
     }
 
-    /** An undecided read keeps its action, since the client retries a failed transfer but not an object's error. */
+    /** {@code git lfs prune --verify-remote} deletes each object that gets an action, so that needs a claim of the URL's namespace. */
     private void planDownloads(Batch batch, List<Digest> digests) {
-        Runnable release = batch.exchange().retainResources();
-        service.readSizes(new LinkedHashSet<>(digests), results -> {
+        HttpExchange exchange = batch.exchange();
+        Runnable release = exchange.retainResources();
+        service.withNamespace(NamespacePath.getName(exchange)).findMissing(digests, Evidence.CLAIM, result -> {
+            if (result instanceof ExistenceResult.Checked checked
+                    && (checked.undecided().isEmpty() || checked.undecided().size() < digests.size())) {
+                Set<Digest> claimedDigests = new LinkedHashSet<>(digests);
+                checked.missing().forEach(claimedDigests::remove);
+                Set<Digest> undecidedDigests = Set.copyOf(checked.undecided());
+                service.readSizes(claimedDigests, results -> {
+                    release.run();
+                    batch.sendResponse(pointer -> undecidedDigests.contains(pointer.getDigest())
+                            ? createError(
+                                    pointer,
+                                    503,
+                                    "too few replicas answer to tell whether the namespace has this object")
+                            : planDownload(batch, pointer, results.get(pointer.getDigest())));
+                });
+                return;
+            }
             release.run();
-            batch.sendResponse(pointer -> switch (Objects.requireNonNull(results.get(pointer.getDigest()))) {
-                case GetResult.NotFound _ -> createError(pointer, 404, "no blob has this SHA-256");
-                case GetResult.Found found
-                when found.size() != pointer.size() -> createSizeError(pointer, found.size());
-                case GetResult.Found _, Failed _ -> batch.createAction(pointer, "download");
-            });
+            if (result instanceof Failed failure && failure.code() == ErrorCode.UNKNOWN_NAMESPACE) {
+                exchange.sendFailure(ApiErrors.convertFailure(failure));
+            } else {
+                exchange.setHeader(HttpHeaderNames.RETRY_AFTER, 1)
+                        .sendError(
+                                HttpResponseStatus.TOO_MANY_REQUESTS,
+                                ErrorCode.UNAVAILABLE.name(),
+                                "too few replicas answer to tell whether the namespace has these objects; retry");
+            }
         });
+    }
+
+    /** {@code size} is null without a claim. After a failed lookup the object keeps its action, since the client retries a transfer but not an object's error. */
+    private static ObjectResponse planDownload(Batch batch, Pointer pointer, @Nullable GetResult size) {
+        return switch (size) {
+            case null -> createError(pointer, 404, "the namespace has no blob with this SHA-256");
+            case GetResult.NotFound _ -> createError(pointer, 404, "no blob has this SHA-256");
+            case GetResult.Found found when found.size() != pointer.size() -> createSizeError(pointer, found.size());
+            case GetResult.Found _, Failed _ -> batch.createAction(pointer, "download");
+        };
     }
 
     private static List<Pointer> validateRequest(BatchRequest request) {

@@ -16,9 +16,11 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.net.URLEncoder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -59,7 +61,31 @@ record TreeListing(
 
     /** Encodes every reserved character, so that no name becomes a scheme, query or fragment. */
     static String formatRelativeUrl(String name) {
-        return "./" + URLEncoder.encode(name, UTF_8).replace("+", "%20");
+        return "./" + encodeName(name);
+    }
+
+    /**
+     * Returns what precedes each link. rclone requests a directory with a colon as {@code ./NAME/}, and skips each link that does not resolve below that exact
+     * path. Resolving removes a dot segment, unless it is encoded.
+     */
+    private String formatLinkPrefix() {
+        int dotIndex = exchange.getPath().indexOf("/./");
+        if (isJson || dotIndex < 0) {
+            return "";
+        }
+        long depth = Arrays.stream(exchange.getPath().substring(dotIndex).split("/", -1))
+                .filter(segment -> !segment.isEmpty() && !segment.equals("."))
+                .count();
+        List<String> names = path.names();
+        return "../".repeat((int) depth) + "%2E/"
+                + names.stream()
+                        .skip(Math.max(0, names.size() - depth))
+                        .map(name -> encodeName(name) + "/")
+                        .collect(Collectors.joining());
+    }
+
+    private static String encodeName(String name) {
+        return URLEncoder.encode(name, UTF_8).replace("+", "%20");
     }
 
     void start() {
@@ -69,9 +95,12 @@ record TreeListing(
             long rowBytes = directory.computeRowBytes(
                     isJson,
                     () -> IntStream.range(0, entries.size())
-                            .mapToLong(index -> countBytes(formatRow(entries, index)))
+                            .mapToLong(index -> countBytes(formatRow(entries, index, "")))
                             .sum());
-            long contentLength = countBytes(formatHead()) + rowBytes + countBytes(formatTail());
+            long contentLength = countBytes(formatHead())
+                    + rowBytes
+                    + (long) entries.size() * formatLinkPrefix().length()
+                    + countBytes(formatTail());
             Chunk firstChunk = formatChunk(entries, 0);
             return () -> beginResponse(firstChunk, contentLength);
         });
@@ -115,9 +144,10 @@ record TreeListing(
 
     private Chunk formatChunk(List<TreeEntry> entries, int startIndex) {
         StringBuilder text = new StringBuilder(startIndex == 0 ? formatHead() : "");
+        String linkPrefix = formatLinkPrefix();
         int index = startIndex;
         while (index < entries.size() && (index == startIndex || text.length() < CHUNK_CHARACTERS)) {
-            text.append(formatRow(entries, index++));
+            text.append(formatRow(entries, index++, linkPrefix));
         }
         boolean isLast = index == entries.size();
         if (isLast) {
@@ -126,11 +156,11 @@ record TreeListing(
         return new Chunk(text.toString().getBytes(UTF_8), index, isLast);
     }
 
-    private String formatRow(List<TreeEntry> entries, int index) {
+    private String formatRow(List<TreeEntry> entries, int index, String linkPrefix) {
         TreeEntry entry = entries.get(index);
         return isJson
                 ? (index == 0 ? "\n" : ",\n") + Json.MAPPER.writeValueAsString(EntryDocument.describeEntry("", entry))
-                : formatRow(entry);
+                : formatRow(entry, linkPrefix);
     }
 
     private String formatTail() {
@@ -161,8 +191,8 @@ record TreeListing(
     }
 
     /** rclone skips a URL with a query. It would otherwise copy a link's cycle, or a directory's index as a file. */
-    private static String formatRow(TreeEntry entry) {
-        String start = "<tr><td><a href=\"" + formatRelativeUrl(entry.name());
+    private static String formatRow(TreeEntry entry, String linkPrefix) {
+        String start = "<tr><td><a href=\"" + linkPrefix + formatRelativeUrl(entry.name());
         String label = "\">" + escapeHtml(entry.formatName()) + "</a>";
         return switch (entry) {
             case TreeEntry.File file -> start + label + "<td>" + file.size() + "\n";

@@ -49,9 +49,9 @@ public final class UploadRegistry {
         @Nullable
         PendingOpen pendingOpen;
 
-        Entry(BlobRequest.OpenUpload request) {
-            uploadId = request.uploadId();
-            staging = sharedUploads.openStaging(request);
+        Entry(long uploadId, SharedUploads.Staging staging) {
+            this.uploadId = uploadId;
+            this.staging = staging;
             upload = staging.upload;
             grant = new UploadGrant(upload, budget, () -> answerGrant(this));
         }
@@ -251,7 +251,22 @@ public final class UploadRegistry {
                             "the node has uploadCount=%d open uploads".formatted(entries.size())));
             return null;
         }
-        Entry entry = entries.computeIfAbsent(uploadId, _ -> new Entry(request));
+        Entry entry = entries.get(uploadId);
+        if (entry == null) {
+            SharedUploads.Staging staging =
+                    sharedUploads.openStaging(request, context.view().getNamespaces());
+            if (staging == null) {
+                openUploadAccount.release(OPEN_UPLOAD_BYTES);
+                responder.accept(context.view()
+                        .createFailure(
+                                ErrorCode.OVERLOADED,
+                                "with size=%d, the namespace's unfinished uploads would exceed its quota, or half of the node's free space"
+                                        .formatted(request.size())));
+                return null;
+            }
+            entry = new Entry(uploadId, staging);
+            entries.put(uploadId, entry);
+        }
         WriteResult status = entry.upload.getStatus();
         if (status != WriteResult.OK) {
             dropUpload(uploadId);

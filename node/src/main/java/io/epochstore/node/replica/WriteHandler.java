@@ -14,6 +14,7 @@ import io.epochstore.core.message.BlobRequest.Commit;
 import io.epochstore.core.message.BlobRequest.Put;
 import io.epochstore.core.message.BlobRequest.StageChunk;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.core.message.Holding;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.runtime.EventLoop;
@@ -226,7 +227,8 @@ public final class WriteHandler {
         if (partitionEpoch == 0 || context.view().isAtLeast(epoch)) {
             context.view()
                     .awaitEpoch(
-                            epoch, () -> decideWrite(epoch, partitionEpoch, namespaceId, digest, responder, append));
+                            epoch,
+                            () -> decideWrite(epoch, partitionEpoch, namespaceId, digest, null, responder, append));
             return;
         }
         // A node that is behind may accept the write. It refuses only by the client's map, which may have lifted a
@@ -239,19 +241,28 @@ public final class WriteHandler {
                                 partitionEpoch,
                                 namespaceId,
                                 digest,
+                                null,
                                 _ -> context.view()
                                         .awaitEpoch(
                                                 epoch,
                                                 () -> decideWrite(
-                                                        epoch, partitionEpoch, namespaceId, digest, responder, append)),
+                                                        epoch,
+                                                        partitionEpoch,
+                                                        namespaceId,
+                                                        digest,
+                                                        null,
+                                                        responder,
+                                                        append)),
                                 append));
     }
 
+    /** {@code peerHolding} is the result of a {@link ClaimLookup}, or null before one. */
     private void decideWrite(
             long epoch,
             long partitionEpoch,
             long namespaceId,
             Digest digest,
+            @Nullable Holding peerHolding,
             Consumer<Response> refusalHandler,
             Consumer<Claim> append) {
         Namespace namespace = context.view().getNamespaces().findOpenById(namespaceId);
@@ -259,7 +270,25 @@ public final class WriteHandler {
         if (refusal == null) {
             refusal = namespace == null
                     ? context.view().createNamespaceFailure(epoch, namespaceId)
-                    : findClaimRefusal(namespace, digest);
+                    : findPurgeRefusal(digest);
+        }
+        if (refusal == null && peerHolding != Holding.HELD) {
+            refusal = findNewBlobRefusal(Objects.requireNonNull(namespace), digest);
+            if (refusal != null && peerHolding == null && mayLackEarlierBlobs(digest)) {
+                ClaimLookup.lookUpClaim(
+                        context,
+                        digest,
+                        namespaceId,
+                        holding -> decideWrite(
+                                epoch, partitionEpoch, namespaceId, digest, holding, refusalHandler, append));
+                return;
+            }
+            if (refusal != null && peerHolding == Holding.UNKNOWN) {
+                refusal = context.view()
+                        .createFailure(
+                                ErrorCode.UNAVAILABLE,
+                                refusal.message() + ", and too few replicas answer to tell whether the blob is new");
+            }
         }
         if (refusal == null) {
             append.accept(Objects.requireNonNull(namespace).getOpenClaim());
@@ -301,16 +330,28 @@ public final class WriteHandler {
         return partitionEpoch < view.getMap().getPartitionEpoch(view.getMap().getPartition(digest));
     }
 
-    private @Nullable Failure findClaimRefusal(Namespace namespace, Digest digest) {
+    private @Nullable Failure findPurgeRefusal(Digest digest) {
+        return context.view().getNamespaces().isPurged(digest) ? createPurgeFailure(digest) : null;
+    }
+
+    private boolean mayLackEarlierBlobs(Digest digest) {
+        ClusterMap map = context.view().getMap();
+        return map.getAssignment(map.getPartition(digest))
+                .mayLackEarlierBlobs(context.view().getSelf().id());
+    }
+
+    /** Returns why this node refuses a blob that its own index lacks in {@code namespace}, or null. */
+    private @Nullable Failure findNewBlobRefusal(Namespace namespace, Digest digest) {
         LocalView view = context.view();
-        if (view.getNamespaces().isPurged(digest)) {
-            return createPurgeFailure(digest);
-        }
         if (namespace.isOverQuota() && isNewToNamespace(digest, namespace.id())) {
-            return view.createFailure(
-                    ErrorCode.QUOTA_EXCEEDED,
-                    "the namespace '%s' exceeds its quota of %d bytes"
-                            .formatted(namespace.name(), namespace.quotaBytes()));
+            // A map that the node cannot get may have lifted the quota.
+            Failure fenceRefusal = majorityCheck.getFence().findRefusal(view.getMapEpoch());
+            return fenceRefusal != null
+                    ? fenceRefusal
+                    : view.createFailure(
+                            ErrorCode.QUOTA_EXCEEDED,
+                            "the namespace '%s' exceeds its quota of %d bytes"
+                                    .formatted(namespace.name(), namespace.quotaBytes()));
         }
         if (isOnlyReplicaWithSpace(digest) && isNewToNamespace(digest, namespace.id())) {
             // The write would not be saved, and yet they would have to fetch it before they count as copies.

@@ -1,8 +1,8 @@
 package io.epochstore.node.service;
 
 import io.epochstore.client.Failed;
-import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.ErrorCode;
+import io.epochstore.node.replica.UnsavedSpace;
 import io.epochstore.store.StoreOptions;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -10,8 +10,6 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.LongSupplier;
@@ -20,9 +18,8 @@ import java.util.function.LongSupplier;
  * The temporary files of large uploads. Thread-safe; every method blocks on the file system.
  *
  * @param evictableBytes the space of cache entries, which are deleted as the file system fills
- * @param bytesByNamespaceId the state of the {@link SpoolAccount}s
  */
-public record SpoolDirectory(Path path, LongSupplier evictableBytes, Map<Long, Long> bytesByNamespaceId) {
+public record SpoolDirectory(Path path, LongSupplier evictableBytes, UnsavedSpace shares) {
     /** Left free for the store, which shares the file system and needs space to compact. */
     private static final long RESERVED_BYTES = 2L * StoreOptions.MAX_SEGMENT_BYTES;
 
@@ -36,11 +33,7 @@ public record SpoolDirectory(Path path, LongSupplier evictableBytes, Map<Long, L
                 Files.delete(file);
             }
         }
-        return new SpoolDirectory(path, evictableBytes, new HashMap<>());
-    }
-
-    SpoolAccount openAccount(Namespace namespace) {
-        return new SpoolAccount(bytesByNamespaceId, namespace);
+        return new SpoolDirectory(path, evictableBytes, new UnsavedSpace());
     }
 
     long readFreeBytes() {

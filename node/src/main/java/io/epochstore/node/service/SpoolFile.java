@@ -7,6 +7,7 @@ import io.epochstore.core.Payload;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.runtime.EventLoop;
+import io.epochstore.node.replica.UnsavedSpace;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -26,7 +27,7 @@ final class SpoolFile {
     private final SpoolDirectory directory;
     private final SpoolMonitor monitor;
     private volatile @Nullable FileChannel channel;
-    private SpoolAccount account;
+    private UnsavedSpace.Account account;
     private boolean isReady = true;
 
     /** Stays true after the callback of a write that has stalled. */
@@ -38,12 +39,12 @@ final class SpoolFile {
         this.monitor = monitor;
         this.loop = loop;
         this.directory = directory;
-        account = directory.openAccount(Namespace.INITIAL_DEFAULT);
+        account = directory.shares().openAccount(Namespace.DEFAULT_ID, 0);
     }
 
     /** Charges the file to {@code namespace}. Called before any other method. */
     void setNamespace(Namespace namespace) {
-        account = directory.openAccount(namespace);
+        account = directory.shares().openAccount(namespace.id(), namespace.quotaBytes());
     }
 
     /** Whether no write is pending, and none has failed. */
@@ -58,7 +59,7 @@ final class SpoolFile {
                         () -> {
                             long freeBytes = directory.readFreeBytes();
                             return SpoolDirectory.checkSpace(byteCount, freeBytes)
-                                    .or(() -> account.checkSpace(byteCount, freeBytes));
+                                    .or(() -> checkShare(account.canReserve(byteCount, freeBytes), freeBytes));
                         },
                         onResult),
                 Optional.of(SpoolMonitor.STALLED),
@@ -113,7 +114,7 @@ final class SpoolFile {
         try {
             long freeBytes = directory.readFreeBytes();
             Optional<Failed> shortage = SpoolDirectory.checkSpace(content.getLength(), freeBytes)
-                    .or(() -> account.reserveSpace(content.getLength(), freeBytes));
+                    .or(() -> checkShare(account.tryReserve(content.getLength(), freeBytes), freeBytes));
             if (shortage.isPresent()) {
                 return shortage;
             }
@@ -134,5 +135,14 @@ final class SpoolFile {
         } finally {
             content.release();
         }
+    }
+
+    private static Optional<Failed> checkShare(boolean isWithinShare, long freeBytes) {
+        return isWithinShare
+                ? Optional.empty()
+                : Optional.of(new Failed(
+                        ErrorCode.UNAVAILABLE,
+                        "the namespace's unfinished uploads would exceed its quota, or half of this node's freeBytes=%d; retry, or use another node"
+                                .formatted(freeBytes)));
     }
 }

@@ -5,11 +5,13 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.client.ClientConfig;
+import io.epochstore.core.Digest;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.BlobRequest.Write;
 import io.epochstore.http.AccessPolicy;
 import io.epochstore.http.Json;
 import io.epochstore.http.Router;
+import io.epochstore.node.ScriptedLedger;
 import io.epochstore.node.service.UploadRequest;
 import io.epochstore.testkit.SimulatedLoop;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -19,6 +21,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LfsBatchHandlerTest extends HttpTestBase {
@@ -65,13 +68,7 @@ class LfsBatchHandlerTest extends HttpTestBase {
         namespaces = ledger.getMap().namespaces();
         service = service.withNamespace("builds");
         saveBlob(CONTENT);
-        startServer(new Router()
-                .addRoute(
-                        POST,
-                        "/ns/{namespace}" + BATCH_PATH,
-                        AccessPolicy.PUBLIC,
-                        LfsBatchHandler.MAX_BODY_BYTES,
-                        new LfsBatchHandler(service, AccessPolicy.PUBLIC, "http", null)));
+        startNamespaceServer();
         String body =
                 "{\"operation\": \"upload\", \"objects\": [{\"oid\": \"%s\", \"size\": %d}, {\"oid\": \"%s\", \"size\": 1}]}"
                         .formatted(DIGEST, CONTENT.length, "1".repeat(64));
@@ -83,6 +80,56 @@ class LfsBatchHandlerTest extends HttpTestBase {
         assertThat(objects).hasSize(2).noneMatch(object -> object.has("actions"));
         assertThat(objects.get(0).has("error")).isFalse();
         assertThat(objects.get(1).path("error").toString()).contains("403", "has a retention");
+    }
+
+    @Test
+    void downloadActionNeedsAClaimOfTheNamespace() throws Exception {
+        ledger.publishNamespace(Namespace.createPermanent(ledger.getEpoch() + 1, "assets"));
+        saveBlob(CONTENT);
+        startNamespaceServer();
+
+        assertThat(requestDownload("default", DIGEST).body()).contains("\"download\"");
+        assertThat(requestDownload("assets", DIGEST).body()).contains("404").doesNotContain("actions");
+    }
+
+    @Test
+    void withoutTheLedgerOnlyAStoredObjectGetsADownloadAction() throws Exception {
+        ledger.publishNamespace(Namespace.createPermanent(ledger.getEpoch() + 1, "assets"));
+        service = service.withNamespace("assets");
+        saveBlob(CONTENT);
+        network.partition(
+                IntStream.range(0, nodes.size())
+                        .mapToObj(nodeId -> getEndpoint(nodeId))
+                        .toList(),
+                ScriptedLedger.MEMBERS);
+        scheduler.runFor(Duration.ofSeconds(10));
+        startNamespaceServer();
+
+        assertThat(requestDownload("assets", DIGEST).body()).contains("\"download\"");
+        var response = sendRequest(createDownloadRequest("assets", new Digest(1, 2, 3, 4)));
+        runUntil(Duration.ofSeconds(1), response::isDone);
+        assertThat(response.join().statusCode()).isEqualTo(429);
+    }
+
+    private HttpResponse<String> requestDownload(String namespaceName, Digest digest) throws Exception {
+        return getResponse(createDownloadRequest(namespaceName, digest));
+    }
+
+    private HttpRequest.Builder createDownloadRequest(String namespaceName, Digest digest) {
+        String body = "{\"operation\": \"download\", \"objects\": [{\"oid\": \"%s\", \"size\": %d}]}"
+                .formatted(digest, CONTENT.length);
+        return HttpRequest.newBuilder(createUri("/ns/" + namespaceName + BATCH_PATH))
+                .POST(BodyPublishers.ofString(body));
+    }
+
+    private void startNamespaceServer() {
+        startServer(new Router()
+                .addRoute(
+                        POST,
+                        "/ns/{namespace}" + BATCH_PATH,
+                        AccessPolicy.PUBLIC,
+                        LfsBatchHandler.MAX_BODY_BYTES,
+                        new LfsBatchHandler(service, AccessPolicy.PUBLIC, "http", null)));
     }
 
     private void startServer() {

@@ -51,6 +51,20 @@ class TreeHandlerTest extends HttpTestBase {
     }
 
     @Test
+    void linksOfAListingKeepTheDotOfItsPath() throws Exception {
+        var emptyId = new DirectoryId(Digest.EMPTY_BLOB, 0);
+        var takeId = new DirectoryId(DIGEST, 1);
+        setRoot(List.of(new TreeEntry.Directory("17:05", takeId)));
+        DirectoryCache.Slot slot = directories.getSlot(takeId);
+        slot.claimLoad();
+        slot.completeLoad(List.of(new TreeEntry.Directory("frames", emptyId)));
+
+        assertThat(getResponse(createRequest("./17:05/")).body())
+                .contains("href=\"../%2E/17%3A05/./frames/\"")
+                .endsWith("</table>\n");
+    }
+
+    @Test
     void conditionalRequestForAnAbsentFileIsNotFound() throws Exception {
         setRoot(List.of(new TreeEntry.File("key.pem", DIGEST, CONTENT.length, false)));
 

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The replica's side of R2 to R8. Every test starts with the blob on nodes 0, 1 and 2, in {@code default}. */
 class ClaimTest extends SyncTestBase {
@@ -95,6 +97,47 @@ class ClaimTest extends SyncTestBase {
                 ErrorCode.QUOTA_EXCEEDED);
         assertThat(call(0, new Put(ledger.getEpoch(), digest, content))).isInstanceOf(Response.Stored.class);
         putBlob(0);
+    }
+
+    @Test
+    void quotaDoesNotRefuseABlobThatOnlyTheOtherHoldersHave() {
+        putBlob(0);
+        waitUntil(() -> listClaims(1).contains(namespace.getOpenClaim()));
+        publishNamespace(namespace.withQuota(1, true));
+        network.setMessageFilter((_, _, message) -> message instanceof SyncRequest);
+        replaceNode0WithNode3(List.of(3));
+        byte[] content = {1};
+        var newWrite = new Put(ledger.getEpoch(), namespace.id(), Digest.compute(content), new Payload(content));
+        assertThat(listClaims(3)).isEmpty();
+
+        putBlob(3);
+
+        assertFailure(call(3, newWrite), ErrorCode.QUOTA_EXCEEDED);
+        stopNode(0);
+        assertFailure(call(3, newWrite), ErrorCode.QUOTA_EXCEEDED);
+        stopNode(1);
+        assertFailure(call(3, newWrite), ErrorCode.UNAVAILABLE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void uploadsWithoutContentLeaveSpaceForOtherNamespaces(boolean statesNamespace) {
+        publishNamespace(namespace.withQuota(1, true));
+        long freeBytes = stores.getFirst().getStatus().freeBytes();
+        long uploadId = 0;
+
+        for (long size = Math.min(freeBytes, Limits.MAX_BLOB_BYTES); size > Limits.CHUNK_BYTES && uploadId < 1000; ) {
+            uploadId++;
+            var request = new BlobRequest.OpenUpload(
+                    uploadId,
+                    new Digest(uploadId, 0, 0, 0),
+                    size,
+                    statesNamespace,
+                    statesNamespace ? namespace.id() : 0);
+            size /= call(0, request) instanceof Response.UploadWindow ? 1 : 2;
+        }
+
+        assertThat(stores.getFirst().getStatus().freeBytes()).isGreaterThan(freeBytes / 3);
     }
 
     @Test
