@@ -21,7 +21,6 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -73,9 +72,7 @@ class LargeReadFaultTest extends SharedClusterTestBase {
         EpochstoreClient client = fixture.getClient();
         client.get(saveBlob(1).digest());
         var directory = new DataDirectory(fixture, primaryName);
-        // Sync also replaces a damaged copy until it has pulled the blob's log entries, which peers announce each
-        // second.
-        Polling.sleep(Duration.ofSeconds(3));
+        CopyAudit.waitUntilLogsArePulled(cluster.observer(), blob.digest());
         directory.flipBit(blob);
 
         // A hedged read could reach a peer first, and then no one would read the damaged copy.

@@ -37,8 +37,13 @@ class VerificationAgeTest {
                 "3 copies",
                 ClusterFixture.TIMEOUT,
                 () -> admin.locateBlob(blob.digest()).holders().size() == 3);
-        // The store records a partition's first write within a second.
-        Polling.sleep(Duration.ofSeconds(3));
+        long writeNanos = System.nanoTime();
+        for (String name : List.of("node-1", "node-2", "node-3")) {
+            Polling.waitUntil(
+                    "the time of the write in the checkpoint of " + name,
+                    ClusterFixture.TIMEOUT,
+                    () -> new DataDirectory(FIXTURE, name).hasVerificationTime(blob));
+        }
         FIXTURE.getCluster().restartProcesses("node-2");
         admin.waitUntilSettled(ClusterFixture.TIMEOUT);
         var directory = new DataDirectory(FIXTURE, "node-2");
@@ -56,6 +61,10 @@ class VerificationAgeTest {
         admin.updateSettings(Map.of("repair_node_rate", "1GiB"));
         FIXTURE.runCli("node", "maintenance", "node-1", "--verification-max-age", "soon")
                 .assertFailure(2, "--verification-max-age", "14d, 0 or unlimited");
+        Polling.waitUntil(
+                "the write to be older than 2 s",
+                ClusterFixture.TIMEOUT,
+                () -> System.nanoTime() - writeNanos > Duration.ofSeconds(3).toNanos());
         FIXTURE.runCli("node", "maintenance", "node-1", "--verification-max-age", "2s")
                 .assertSuccess();
 

@@ -3,6 +3,8 @@ package io.epochstore.acceptance.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.acceptance.fixture.ClusterFixture;
+import io.epochstore.acceptance.fixture.ClusterObserver;
+import io.epochstore.acceptance.fixture.CopyAudit;
 import io.epochstore.acceptance.fixture.DataDirectory;
 import io.epochstore.acceptance.fixture.SavedBlob;
 import io.epochstore.bench.blob.BlobContent;
@@ -12,7 +14,6 @@ import io.epochstore.core.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -30,6 +31,8 @@ class EncryptedReadTest {
     private static final List<String> NODE_NAMES = List.of("node-1", "node-2", "node-3", "node-4");
     private static final int LARGE_BYTES = 3 * Limits.CHUNK_BYTES - 7;
 
+    private static ClusterObserver observer;
+
     @BeforeAll
     static void startCluster() {
         FIXTURE.startCluster(ClusterFixture.createOptions()
@@ -37,6 +40,7 @@ class EncryptedReadTest {
                 .setLedgerCount(1)
                 .setTlsEnabled(true)
                 .putSetting("scrub_rate", "0"));
+        observer = new ClusterObserver(FIXTURE);
     }
 
     @ParameterizedTest
@@ -91,8 +95,7 @@ class EncryptedReadTest {
                 "three copies",
                 ClusterFixture.TIMEOUT,
                 () -> listHolderNames(blob).size() == 3);
-        // Sync replaces a damaged copy until it has pulled the blob's log entries, which peers announce each second.
-        Polling.sleep(Duration.ofSeconds(3));
+        CopyAudit.waitUntilLogsArePulled(observer, blob.digest());
         return blob;
     }
 
