@@ -31,6 +31,11 @@ public interface ChunkSink {
         return false;
     }
 
+    /** Whether the reader keeps the chunks of a download that fails. The replicas then verify each, also of a whole blob. */
+    default boolean needsVerifiedChunks() {
+        return false;
+    }
+
     /**
      * Called after {@link #beginBlob} if the blob exceeds {@link Limits#MAX_INLINE_BYTES}. The download holds no content until
      * the sink calls {@code callback}, on the terms of {@link #writeChunk}.

@@ -67,7 +67,9 @@ final class Download {
             handleFirstResult(new GetResult.Found(knownSize, Payload.EMPTY), null);
             return;
         }
-        int reservedBytes = range.isUnbounded() && (sink.expectsLargeBlob() || context.sizePredictor.expectsLargeBlob())
+        int reservedBytes = range.isUnbounded()
+                        && !sink.needsVerifiedChunks()
+                        && (sink.expectsLargeBlob() || context.sizePredictor.expectsLargeBlob())
                 ? budget.reserveChunk(Limits.CHUNK_BYTES, false)
                 : 0;
         ReadQuery query = reservedBytes == Limits.CHUNK_BYTES
@@ -151,8 +153,9 @@ final class Download {
         });
     }
 
+    /** Whether the digest can verify the download. */
     private boolean isWholeBlob() {
-        return range.getLength(size) == size;
+        return range.getLength(size) == size && !sink.needsVerifiedChunks();
     }
 
     private boolean isHashed() {

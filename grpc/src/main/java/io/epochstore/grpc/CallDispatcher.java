@@ -100,6 +100,7 @@ final class CallDispatcher {
                 new CallMeter(config.trafficListener(), stream.getConnection().identifyClient(userAgent));
         GrpcCall.Context context;
         try {
+            GrpcHeaders.checkCluster(headers, config.clusterId());
             Grant grant = admission.admitCall(
                     GrpcHeaders.findValue(headers, HttpHeaderNames.AUTHORIZATION),
                     method.route().role());

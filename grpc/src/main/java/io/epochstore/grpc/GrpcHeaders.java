@@ -9,6 +9,7 @@ import io.netty.handler.codec.http2.Http2Headers;
 import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +18,7 @@ final class GrpcHeaders {
     /** The timeout of a call that states none. */
     static final long NO_TIMEOUT = Long.MAX_VALUE;
 
+    private static final AsciiString CLUSTER = AsciiString.cached("epochstore-cluster");
     private static final AsciiString CONTENT_TYPE = AsciiString.cached("application/grpc");
     private static final AsciiString TIMEOUT_HEADER = AsciiString.cached("grpc-timeout");
     private static final AsciiString ENCODING_HEADER = AsciiString.cached("grpc-encoding");
@@ -98,6 +100,16 @@ final class GrpcHeaders {
             return addStatus(createHeaders(HttpResponseStatus.OK), status);
         }
         return status.equals(Status.OK) ? OK_TRAILERS : addStatus(new DefaultHttp2Headers(false), status);
+    }
+
+    /** Throws UNAVAILABLE if the call is meant for another cluster, whose node has had this address. */
+    static void checkCluster(Http2Headers request, UUID clusterId) {
+        String expectedId = findValue(request, CLUSTER);
+        if (expectedId != null && !expectedId.equalsIgnoreCase(clusterId.toString())) {
+            throw Status.UNAVAILABLE
+                    .withDescription("the node does not belong to cluster_id=%.40s".formatted(expectedId))
+                    .asRuntimeException();
+        }
     }
 
     static @Nullable String findValue(Http2Headers request, AsciiString name) {

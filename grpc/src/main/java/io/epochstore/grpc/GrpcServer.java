@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ public final class GrpcServer {
      * The environment of a server.
      *
      * @param budget the memory that the calls share with the loop's other work
+     * @param clusterId a call whose metadata {@code epochstore-cluster} has another value is refused
      * @param authorizer null to check no tokens
      * @param timeout the time allowed for each 64 KiB of a request, for reading each part of a response, and between calls
      * @param statusListener gets the names of each call's method and status code, on the loop
@@ -34,6 +36,7 @@ public final class GrpcServer {
     public record Config(
             NettyEventLoop loop,
             MemoryBudget budget,
+            UUID clusterId,
             @Nullable Authorizer authorizer,
             Duration timeout,
             BiConsumer<String, String> statusListener,

@@ -29,6 +29,7 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -362,7 +363,7 @@ class GrpcConnectionTest {
     }
 
     private static GrpcServer.Config createConfig(NettyEventLoop loop, MemoryBudget budget, Duration timeout) {
-        return new GrpcServer.Config(loop, budget, null, timeout, (_, _) -> {}, (_, _, _, _) -> {});
+        return new GrpcServer.Config(loop, budget, new UUID(0, 1), null, timeout, (_, _) -> {}, (_, _, _, _) -> {});
     }
 
     private void openSocket() throws IOException {

@@ -36,6 +36,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -359,7 +360,13 @@ class GrpcServerTest {
 
     private GrpcServer.Config createConfig(NettyEventLoop serverLoop, MemoryBudget serverBudget, Duration timeout) {
         return new GrpcServer.Config(
-                serverLoop, serverBudget, null, timeout, (_, status) -> statusNames.add(status), (_, _, _, _) -> {});
+                serverLoop,
+                serverBudget,
+                new UUID(0, 1),
+                null,
+                timeout,
+                (_, status) -> statusNames.add(status),
+                (_, _, _, _) -> {});
     }
 
     private void connect(GrpcServer newServer) {

@@ -78,6 +78,12 @@ final class BlobResponse implements Download.Listener {
         return hasMoved;
     }
 
+    /** A client resumes a truncated range, also one that covers the blob. */
+    @Override
+    public boolean needsVerifiedChunks() {
+        return range != null;
+    }
+
     @Override
     public void beginBlob(long size) {
         blobSize = size;

@@ -71,7 +71,7 @@ public final class Gateway implements AutoCloseable {
     private final GatewayLimits limits;
     private final Consumer<Throwable> uncaughtExceptionHandler;
     private final RequestCounters counters = new RequestCounters();
-    private final PlacementHandler placement = new PlacementHandler();
+    private final PlacementHandler placement;
     private final List<Shard> shards = new ArrayList<>();
     private final Map<EventLoop, BlobService> servicesByLoop = new HashMap<>();
     private final SharedResources resources;
@@ -92,6 +92,7 @@ public final class Gateway implements AutoCloseable {
         this.config = config;
         this.monitor = monitor;
         this.replica = replica;
+        placement = new PlacementHandler(monitor::getReportedEpoch);
         this.entries = entries;
         this.uncaughtExceptionHandler = uncaughtExceptionHandler;
         limits = GatewayLimits.computeLimits(config.heapBytes(), config.threadCount());
@@ -109,7 +110,10 @@ public final class Gateway implements AutoCloseable {
 
         Credentials credentials = config.credentials();
         grpc = new GrpcEndpoint(
-                credentials == null ? null : credentials.getAuthorizer(), counters, monitor.getLoadMeter());
+                config.clusterId(),
+                credentials == null ? null : credentials.getAuthorizer(),
+                counters,
+                monitor.getLoadMeter());
         try {
             server = new HttpServer(
                     config.listenAddress(),

@@ -41,8 +41,10 @@ public record GatewayConfig(
     }
 
     private AccessPolicy createPolicy(Role role, Function<HttpExchange, @Nullable String> namespaceNames) {
-        return credentials == null
-                ? AccessPolicy.PUBLIC_EXCEPT_WEB_PAGES
-                : AccessPolicy.requireDataAccess(credentials.getAuthorizer(), role, namespaceNames);
+        return new ClusterPolicy(
+                clusterId,
+                credentials == null
+                        ? AccessPolicy.PUBLIC_EXCEPT_WEB_PAGES
+                        : AccessPolicy.requireDataAccess(credentials.getAuthorizer(), role, namespaceNames));
     }
 }

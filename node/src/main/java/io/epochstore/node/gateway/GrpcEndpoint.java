@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * moves to a bulk loop, and only its messages pass through the connection's loop.
  */
 final class GrpcEndpoint {
+    private final UUID clusterId;
     private final @Nullable Authorizer authorizer;
     private final RequestCounters counters;
     private final LoadMeter load;
@@ -28,7 +30,8 @@ final class GrpcEndpoint {
     private final List<GrpcServer> servers = new ArrayList<>();
     private final List<GrpcServer> bulkServers = new ArrayList<>();
 
-    GrpcEndpoint(@Nullable Authorizer authorizer, RequestCounters counters, LoadMeter load) {
+    GrpcEndpoint(UUID clusterId, @Nullable Authorizer authorizer, RequestCounters counters, LoadMeter load) {
+        this.clusterId = clusterId;
         this.authorizer = authorizer;
         this.counters = counters;
         this.load = load;
@@ -41,6 +44,7 @@ final class GrpcEndpoint {
                         new GrpcServer.Config(
                                 loop,
                                 service.getBudget(),
+                                clusterId,
                                 authorizer,
                                 HttpLimits.DEFAULTS.timeout(),
                                 counters::recordGrpcCall,

@@ -14,19 +14,32 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/placement}, with which a client sends each request to a replica. Shared by the gateway's loops. */
 final class PlacementHandler {
     record LiveNode(String name, String url) {}
 
-    /** @param partitions for each partition, the indexes in {@code nodes} of its current members */
-    record PlacementResponse(long epoch, List<LiveNode> nodes, List<List<Integer>> partitions) {}
+    /**
+     * The body of the response.
+     *
+     * @param epoch the node's reported epoch, or null until it registers. That of the routing map may fall
+     * @param partitions for each partition, the indexes in {@code nodes} of its current members
+     */
+    record PlacementResponse(@Nullable Long epoch, List<LiveNode> nodes, List<List<Integer>> partitions) {}
 
+    private final LongSupplier reportedEpoch;
     private volatile @Nullable ClusterMap map;
 
     private @Nullable ClusterMap encodedMap;
+    private long encodedEpoch;
     private byte[] encodedResponse = {};
+
+    /** {@code reportedEpoch} is 0 until the node registers. */
+    PlacementHandler(LongSupplier reportedEpoch) {
+        this.reportedEpoch = reportedEpoch;
+    }
 
     void adoptMap(ClusterMap newMap) {
         map = newMap;
@@ -43,22 +56,24 @@ final class PlacementHandler {
                         HttpResponseStatus.OK, HttpHeaderValues.APPLICATION_JSON, encodeResponse(currentMap)));
     }
 
-    /** Encodes each map once, however many clients ask. */
+    /** Encodes each map and epoch once, however many clients ask. */
     @SuppressWarnings("ReferenceEquality")
     private synchronized byte[] encodeResponse(ClusterMap currentMap) {
-        if (currentMap != encodedMap) {
-            encodedResponse = Json.MAPPER.writeValueAsBytes(createResponse(currentMap));
+        long epoch = reportedEpoch.getAsLong();
+        if (currentMap != encodedMap || epoch != encodedEpoch) {
+            encodedResponse = Json.MAPPER.writeValueAsBytes(createResponse(currentMap, epoch));
+            encodedEpoch = epoch;
             encodedMap = currentMap;
         }
         return encodedResponse;
     }
 
-    private static PlacementResponse createResponse(ClusterMap map) {
+    private static PlacementResponse createResponse(ClusterMap map, long epoch) {
         List<NodeInfo> liveNodes = map.nodes().stream().filter(NodeInfo::isLive).toList();
         Map<Integer, Integer> indexesByNodeId = new HashMap<>();
         liveNodes.forEach(node -> indexesByNodeId.put(node.id(), indexesByNodeId.size()));
         return new PlacementResponse(
-                map.epoch(),
+                epoch == 0 ? null : epoch,
                 liveNodes.stream()
                         .map(node -> new LiveNode(node.name(), node.profile().httpUrl()))
                         .toList(),

@@ -31,6 +31,11 @@ public final class Download {
             return false;
         }
 
+        /** See {@link ChunkSink#needsVerifiedChunks}. */
+        default boolean needsVerifiedChunks() {
+            return false;
+        }
+
         /** Called once the blob is found, before any chunk, with the size of the whole blob. */
         void beginBlob(long size);
 
@@ -40,7 +45,7 @@ public final class Download {
          */
         void writeChunk(Payload content, Runnable onWritten);
 
-        /** Called last. After a failure, the chunks so far may be wrong. */
+        /** Called last. After a failure, the chunks so far may be wrong, unless {@link #needsVerifiedChunks}. */
         void handleResult(GetResult result);
     }
 
@@ -185,6 +190,11 @@ public final class Download {
         @Override
         public boolean trustsNodes() {
             return service.hasTls;
+        }
+
+        @Override
+        public boolean needsVerifiedChunks() {
+            return listener.needsVerifiedChunks();
         }
 
         @Override

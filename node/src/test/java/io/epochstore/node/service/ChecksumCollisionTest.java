@@ -57,6 +57,26 @@ class ChecksumCollisionTest extends ServiceTestBase {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {200_000, LARGE_BYTES})
+    void rangeThatCoversTheBlobGetsOnlyVerifiedChunks(int size) {
+        saveContent(size);
+        corruptPrimaryCopy();
+        var listener = new HashingListener() {
+            @Override
+            public boolean needsVerifiedChunks() {
+                return true;
+            }
+        };
+
+        service.createDownload(digest, ByteRange.WHOLE, Download.UNKNOWN_SIZE, listener)
+                .start();
+
+        waitUntil(() -> listener.result != null);
+        assertThat(listener.result).isInstanceOf(GetResult.Found.class);
+        assertThat(listener.computeDigest()).isEqualTo(digest);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {0, 1, 2})
     void hotRangeIsCachedAndUsesNoChunkThatAWholeDownloadLoaded(int corruptNodeId) {
         saveContent(LARGE_BYTES);
