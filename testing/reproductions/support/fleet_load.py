@@ -92,6 +92,8 @@ class Generator:
                 ",".join(fleet.list_admin_urls()),
                 "--token-file",
                 fleet.token_file,
+                "--data-token-file",
+                fleet.directory / "secrets/write.token",
                 "--ca-file",
                 fleet.directory / "secrets/ca.pem",
                 "--start-time",

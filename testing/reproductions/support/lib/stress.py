@@ -127,6 +127,7 @@ class StressCluster(Cluster):
                 "--token-file",
                 self.directory / "credentials/admin.token",
                 *(["--ca-file", ca_file] if ca_file else []),
+                *(["--data-token-file", self.directory / "credentials/write.token"] if ca_file else []),
                 "--start-time",
                 str(start_time),
                 "--instances",

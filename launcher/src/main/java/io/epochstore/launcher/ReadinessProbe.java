@@ -3,7 +3,6 @@ package io.epochstore.launcher;
 import io.epochstore.admin.api.ClusterStatus;
 import io.epochstore.admin.client.AdminClient;
 import io.epochstore.common.HttpRequests;
-import io.epochstore.common.Json;
 import io.epochstore.common.Polling;
 import io.epochstore.common.TrustedCertificates;
 import io.epochstore.core.map.NodeHealth;
@@ -12,16 +11,13 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Optional;
 
-/** Asks the processes of a local cluster over HTTP how far they have started. A process that exits fails the wait. */
+/** Asks the processes of a local cluster over HTTP how far they have started. A process that exits fails the wait.
+ * It uses only paths that need no token, since a storage node must not get the admin token. */
 final class ReadinessProbe implements AutoCloseable {
-    /** The field of a storage node's {@code GET /v1/node} that shows its progress. A null epoch reads as 0. */
-    private record NodeEpoch(long epoch) {}
-
     private final ClusterManifest manifest;
     private final AdminClient adminClient;
     private final ProcessControl processes;
@@ -43,7 +39,8 @@ final class ReadinessProbe implements AutoCloseable {
                     () -> switch (entry) {
                         case ProcessEntry.Node node -> readEpoch(node) > 0;
                         case ProcessEntry.Ledger member ->
-                            findResponseBody(member, member.adminUrl().resolve("/readyz"))
+                            findResponse(member, member.adminUrl().resolve("/readyz"))
+                                    .filter(response -> response.statusCode() == 200)
                                     .isPresent();
                     });
         }
@@ -66,22 +63,18 @@ final class ReadinessProbe implements AutoCloseable {
 
     /** Returns the node's epoch, or 0 if it has not registered or does not answer. */
     private long readEpoch(ProcessEntry.Node node) {
-        return findResponseBody(node, node.httpUrl().resolve("/v1/node"))
-                .map(body -> Json.MAPPER.readValue(body, NodeEpoch.class).epoch())
+        return findResponse(node, node.httpUrl().resolve("/healthz"))
+                .map(response ->
+                        response.headers().firstValueAsLong("Epochstore-Epoch").orElse(0))
                 .orElse(0L);
     }
 
-    private Optional<String> findResponseBody(ProcessEntry entry, URI url) {
+    private Optional<HttpResponse<byte[]>> findResponse(ProcessEntry entry, URI url) {
         processes.checkRunning(entry);
-        HttpRequest request = HttpRequest.newBuilder(url)
-                .timeout(Duration.ofSeconds(5))
-                .header("Authorization", "Bearer " + manifest.adminToken())
-                .build();
+        HttpRequest request =
+                HttpRequest.newBuilder(url).timeout(Duration.ofSeconds(5)).build();
         try {
-            HttpResponse<byte[]> response = HttpRequests.sendRequest(httpClient, request);
-            return response.statusCode() == 200
-                    ? Optional.of(new String(response.body(), StandardCharsets.UTF_8))
-                    : Optional.empty();
+            return Optional.of(HttpRequests.sendRequest(httpClient, request));
         } catch (IOException e) {
             return Optional.empty();
         } catch (InterruptedException e) {

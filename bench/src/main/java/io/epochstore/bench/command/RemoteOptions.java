@@ -42,12 +42,14 @@ final class RemoteOptions {
             description = "The admin URLs of the ledger members.")
     private List<URI> adminUrls = new ArrayList<>();
 
-    @Option(
-            names = "--token-file",
-            required = true,
-            paramLabel = "FILE",
-            description = "A file with a token that may read, write and administer.")
+    @Option(names = "--token-file", required = true, paramLabel = "FILE", description = "A file with the admin token.")
     private Path tokenFile = Path.of("");
+
+    @Option(
+            names = "--data-token-file",
+            paramLabel = "FILE",
+            description = "A file with a write token, which HTTP and gRPC need with TLS.")
+    private @Nullable Path dataTokenFile;
 
     @Option(names = "--ca-file", paramLabel = "FILE", description = "The cluster's CA certificate, if it uses TLS.")
     private @Nullable Path caFile;
@@ -66,6 +68,11 @@ final class RemoteOptions {
     /** Asks the ledger for the storage nodes. The caller closes the admin client of the result. */
     ClusterAccess connectCluster(Supervisor supervisor) throws IOException {
         String token = Tokens.readFile(tokenFile);
+        String dataToken = dataTokenFile == null ? null : Tokens.readFile(dataTokenFile);
+        if (token.equals(dataToken)) {
+            throw new BenchException(
+                    "--data-token-file %s has the admin token, which a storage node must not get", dataTokenFile);
+        }
         AdminClient admin = new AdminClient(adminUrls, token, findSslContext());
         List<Endpoint> seeds = admin.listNodes().stream()
                 .filter(node -> node.health() == NodeHealth.UP)
@@ -78,7 +85,7 @@ final class RemoteOptions {
         return new ClusterAccess(
                 seeds,
                 admin,
-                caFile == null ? null : new DriverCredentials(caFile, token),
+                caFile == null ? null : new DriverCredentials(caFile, token, dataToken),
                 false,
                 supervisor::abortCommand);
     }
