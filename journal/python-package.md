@@ -2,6 +2,8 @@
 
 Python users had a 60-line example, without failover, trees or ranges. The target for a package was to publish and restore 20,000 files and 1 GiB within twice the command line's time.
 
+The transport has since become `http.client` ([why](bugs/python-client-exhausts-descriptors.md)), and failover [uses probes](bugs/python-reads-fail-in-minority.md).
+
 ## Choices
 
 | Question | Choice | Rejected |

@@ -27,7 +27,7 @@ install_missing_packages() {
 # Installs what building and testing the Python package needs, for Debian's Python.
 install_python_packages() {
   local pair pairs=()
-  for pair in fsspec google/protobuf:protobuf grpc:grpcio numpy pip pytest setuptools tqdm urllib3 wheel; do
+  for pair in fsspec google/protobuf:protobuf grpc:grpcio numpy pip pytest setuptools tqdm wheel; do
     pairs+=("/usr/lib/python3/dist-packages/${pair%:*}:python3-${pair#*:}")
   done
   install_missing_packages "${pairs[@]}"

@@ -29,8 +29,13 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [frozen-replicas-acknowledge-upload](frozen-replicas-acknowledge-upload.md)
 - [frozen-replicas-answer-not-found](frozen-replicas-answer-not-found.md)
 - [frozen-replicas-use-write-lease](frozen-replicas-use-write-lease.md)
+- [fsspec-omits-linked-directories](fsspec-omits-linked-directories.md)
+- [fsspec-outage-reads-as-absent](fsspec-outage-reads-as-absent.md)
 - [leader-disk-stall-fails-misses](leader-disk-stall-fails-misses.md)
 - [node-restart-ends-not-found-answers](node-restart-ends-not-found-answers.md)
+- [python-client-switches-cluster](python-client-switches-cluster.md)
+- [python-get-file-replaces-stdout](python-get-file-replaces-stdout.md)
+- [python-range-returns-wrong-bytes](python-range-returns-wrong-bytes.md)
 - [range-read-returns-wrong-bytes](range-read-returns-wrong-bytes.md)
 - [read-beside-write-fails](read-beside-write-fails.md)
 - [read-overtaken-by-handover-answers-not-found](read-overtaken-by-handover-answers-not-found.md)
@@ -41,6 +46,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [two-old-disks-answer-not-found](two-old-disks-answer-not-found.md)
 - [unsaved-large-blob-blocks-partition](unsaved-large-blob-blocks-partition.md)
 - [wrong-upload-gains-claim](wrong-upload-gains-claim.md)
+- [zarr-reads-zeros-during-outage](zarr-reads-zeros-during-outage.md)
 
 ## Copy counts and "safe to stop"
 
@@ -295,11 +301,22 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [first-client-operation-times-out](first-client-operation-times-out.md)
 - [first-operation-times-out](first-operation-times-out.md)
 - [forwarded-writes-exhaust-memory](forwarded-writes-exhaust-memory.md)
+- [fsspec-links-fail-tree-reads](fsspec-links-fail-tree-reads.md)
+- [fsspec-open-rejects-size](fsspec-open-rejects-size.md)
 - [hot-download-ignores-timeout](hot-download-ignores-timeout.md)
 - [infinite-timeout-fails-operations](infinite-timeout-fails-operations.md)
 - [local-file-errors-have-wrong-types](local-file-errors-have-wrong-types.md)
 - [map-fetches-sustain-overload](map-fetches-sustain-overload.md)
+- [python-bulk-call-ends-at-first-error](python-bulk-call-ends-at-first-error.md)
+- [python-call-exceeds-timeout](python-call-exceeds-timeout.md)
 - [python-cancel-deadlocks-worker](python-cancel-deadlocks-worker.md)
+- [python-check-undecided-at-isolated-node](python-check-undecided-at-isolated-node.md)
+- [python-client-amplifies-overload](python-client-amplifies-overload.md)
+- [python-client-exhausts-descriptors](python-client-exhausts-descriptors.md)
+- [python-reads-fail-in-minority](python-reads-fail-in-minority.md)
+- [python-repeat-of-large-upload-fails](python-repeat-of-large-upload-fails.md)
+- [python-restore-hangs-in-locked-workspace](python-restore-hangs-in-locked-workspace.md)
+- [python-upload-fails-with-one-full-disk](python-upload-fails-with-one-full-disk.md)
 - [queued-downloads-have-no-deadline](queued-downloads-have-no-deadline.md)
 - [read-retries-sustain-overload](read-retries-sustain-overload.md)
 - [reads-fail-after-surge](reads-fail-after-surge.md)
@@ -343,6 +360,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [lfs-push-fails-while-node-stores](lfs-push-fails-while-node-stores.md)
 - [lfs-upload-ignores-size](lfs-upload-ignores-size.md)
 - [memory-wait-expires-grpc-upload](memory-wait-expires-grpc-upload.md)
+- [placement-reports-lower-epoch](placement-reports-lower-epoch.md)
 - [refused-grpc-calls-exhaust-heap](refused-grpc-calls-exhaust-heap.md)
 - [request-headers-exhaust-heap](request-headers-exhaust-heap.md)
 - [small-grpc-calls-starve-large-calls](small-grpc-calls-starve-large-calls.md)
@@ -455,8 +473,11 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [limited-token-reserves-all-space](limited-token-reserves-all-space.md)
 - [credential-checks-omit-retired-gateways](credential-checks-omit-retired-gateways.md)
 - [expired-certificate-node-stays-up](expired-certificate-node-stays-up.md)
+- [fsspec-keeps-revoked-token](fsspec-keeps-revoked-token.md)
 - [java-client-keeps-removed-ca](java-client-keeps-removed-ca.md)
 - [mirror-is-readable-by-all-users](mirror-is-readable-by-all-users.md)
+- [python-client-sends-admin-token](python-client-sends-admin-token.md)
+- [python-relative-ca-file-fails-after-chdir](python-relative-ca-file-fails-after-chdir.md)
 - [read-token-cannot-verify-large-blobs](read-token-cannot-verify-large-blobs.md)
 - [read-token-takes-all-polls](read-token-takes-all-polls.md)
 - [rotation-reuses-stolen-gossip-key](rotation-reuses-stolen-gossip-key.md)

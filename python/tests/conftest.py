@@ -2,12 +2,18 @@ import os
 from collections.abc import Iterator
 
 import pytest
-from support import Cluster, start_cluster
+from support import Cluster, start_cluster, wait_for_placement
 
 from epochstore import Client
 from epochstore._connections import Connections
 
-for variable_name in ("EPOCHSTORE_URL", "EPOCHSTORE_NODE_URL", "EPOCHSTORE_TOKEN", "EPOCHSTORE_CA_FILE"):
+for variable_name in (
+    "EPOCHSTORE_URL",
+    "EPOCHSTORE_NODE_URL",
+    "EPOCHSTORE_TOKEN",
+    "EPOCHSTORE_NODE_TOKEN",
+    "EPOCHSTORE_CA_FILE",
+):
     os.environ.pop(variable_name, None)
 
 
@@ -25,17 +31,19 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
 @pytest.fixture
 def client(cluster: Cluster) -> Iterator[Client]:
     with cluster.create_client() as client:
+        wait_for_placement(client)
         yield client
 
 
 @pytest.fixture
 def sent_requests(monkeypatch: pytest.MonkeyPatch) -> list[tuple[str, str, dict[str, str]]]:
-    """Records the method, URL and headers of each HTTP request."""
+    """Records the method, URL and headers of each HTTP request, except for probes and placements."""
     requests = []
     send_request = Connections.send_request
 
     def record_request(self, method, url, timeout, headers=None, *arguments):
-        requests.append((method, url, headers or {}))
+        if not url.endswith(("/v1/node", "/v1/placement")):
+            requests.append((method, url, headers or {}))
         return send_request(self, method, url, timeout, headers, *arguments)
 
     monkeypatch.setattr(Connections, "send_request", record_request)

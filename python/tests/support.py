@@ -14,7 +14,8 @@ from pathlib import Path
 from typing import Any
 
 from epochstore import Client
-from epochstore._connections import NodeFailure
+from epochstore._responses import NodeFailure
+from epochstore._router import Placement
 
 LAUNCHER = os.environ.get("EPOCHSTORE_LAUNCHER") or str(Path(__file__).resolve().parents[2] / "bin/epochstore")
 TIMEOUT_SECONDS = 300
@@ -44,7 +45,7 @@ class Cluster:
     def list_replicas(self, digest: str) -> list[dict[str, Any]]:
         """In the order in which a client tries them."""
         nodes_by_url = {node["http_url"]: node for node in self.list_nodes()}
-        return [nodes_by_url[url] for url in self.create_client()._router.get_placement().list_replicas(digest)]
+        return [nodes_by_url[url] for url in wait_for_placement(self.create_client()).list_replicas(digest)]
 
     def wait_until_settled(self) -> None:
         """Waits until all nodes are up, no replica is changing, and each node's placement has the ledger's epoch."""
@@ -105,6 +106,18 @@ def wait_until(condition: Callable[[], object], description: str, interval_secon
     while not condition():
         assert time.monotonic() < deadline, f"timeout after {TIMEOUT_SECONDS} s of waiting for {description}"
         time.sleep(interval_seconds)
+
+
+def wait_for_placement(client: Client) -> Placement:
+    """On busy CPUs the first request for it may time out, and the client then uses its seeds."""
+    router = client._router
+
+    def has_placement() -> bool:
+        router.health.start_probes(url for url in router.seed_urls if router.health.get_state(url).is_unreachable)
+        return bool(router.get_placement().node_urls)
+
+    wait_until(has_placement, "a placement")
+    return router.get_placement()
 
 
 def compute_digest(content: bytes) -> str:

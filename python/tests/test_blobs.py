@@ -2,9 +2,11 @@ import json
 import multiprocessing
 import os
 import pickle
+import shutil
+from pathlib import Path
 
 import pytest
-from support import compute_digest, write_files, write_random_files
+from support import Cluster, compute_digest, write_files, write_random_files
 
 from epochstore import (
     BlobNotFoundError,
@@ -14,6 +16,7 @@ from epochstore import (
     RequestError,
     UnavailableError,
 )
+from epochstore._responses import NodeFailure
 
 
 @pytest.mark.parametrize("size", [0, 1, 70_000, 1 << 20, 9_000_001])
@@ -122,11 +125,49 @@ def test_settings_from_variables_and_token_file(cluster, tmp_path, monkeypatch):
         token = file.read().strip()
     monkeypatch.setenv("EPOCHSTORE_NODE_URL", ", ".join(node["http_url"] for node in cluster.list_nodes()))
     monkeypatch.setenv("EPOCHSTORE_CA_FILE", options["ca_file"])
-    monkeypatch.setenv("EPOCHSTORE_TOKEN", token)
+    monkeypatch.setenv("EPOCHSTORE_NODE_TOKEN", token)
     digest = Client().put_bytes(b"settings")
-    monkeypatch.setenv("EPOCHSTORE_TOKEN", "wrong")
+    monkeypatch.setenv("EPOCHSTORE_NODE_TOKEN", "wrong")
     write_files(tmp_path, {"token": f"\ufeff{token}\r\n".encode()})
     assert Client(token_file=tmp_path / "token").get_bytes(digest) == b"settings"
+
+
+def test_variable_of_the_admin_token_is_ignored(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("EPOCHSTORE_TOKEN", Path(cluster.get_options("admin")["token_file"]).read_text().strip())
+    with pytest.raises(RequestError, match="UNAUTHORIZED.*EPOCHSTORE_NODE_TOKEN"):
+        cluster.create_client(token_file=None).put_bytes(b"content")
+
+
+def test_replaced_token_file_is_read_again(cluster: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "token").write_text("revoked")
+    client = cluster.create_client(token_file=tmp_path / "token")
+    shutil.copy(cluster.get_options()["token_file"], tmp_path / "token")
+    assert client.get_bytes(client.put_bytes(b"content")) == b"content"
+
+
+def test_ca_file_survives_chdir_and_deletion(cluster: Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    shutil.copy(cluster.get_options()["ca_file"], tmp_path / "ca.pem")
+    monkeypatch.chdir(tmp_path)
+    client = cluster.create_client(ca_file="ca.pem")
+    monkeypatch.chdir("/")
+    digest = client.put_bytes(b"content")
+    (tmp_path / "ca.pem").unlink()
+    client.close()
+    assert client.get_bytes(digest) == b"content"
+
+
+def test_node_refuses_requests_for_another_cluster(cluster: Cluster, client: Client) -> None:
+    connections, url = client._connections, cluster.list_nodes()[0]["http_url"]
+    cluster_id = json.loads(cluster.run_command("status", "--json"))["cluster_id"]
+    assert pickle.loads(pickle.dumps(connections))._cluster_headers == {"epochstore-cluster": cluster_id}
+    connections.call_storage_method(url, "BatchReadBlobs", b"", 120)
+
+    connections._cluster_headers["epochstore-cluster"] = "00000000-0000-0000-0000-000000000001"
+
+    with pytest.raises(NodeFailure, match="WRONG_CLUSTER"):
+        connections.request_json(f"{url}/v1/find-missing", 120, {"digests": []})
+    with pytest.raises(NodeFailure, match="UNAVAILABLE: the node does not belong"):
+        connections.call_storage_method(url, "BatchReadBlobs", b"", 120)
 
 
 def test_forked_processes(client, tmp_path):

@@ -10,12 +10,12 @@ from support import (
     compute_digest,
     describe_directory,
     pause_nodes,
-    wait_until,
     write_files,
     write_random_files,
 )
 
 from epochstore import Client, UnavailableError
+from epochstore._router import Failover
 
 
 @pytest.fixture(autouse=True)
@@ -25,9 +25,7 @@ def settle_cluster(cluster: Cluster) -> None:
 
 def find_first_replica(cluster: Cluster, client: Client, digest: str) -> dict[str, Any]:
     """Returns the node to which the client's next request for `digest` goes."""
-    router = client._router
-    wait_until(lambda: router.get_placement().node_urls, "a placement")
-    url = router._list_candidates(digest)[0]
+    url = Failover(client._router, digest).choose_node()
     return next(node for node in cluster.list_nodes() if node["http_url"] == url)
 
 

@@ -1,13 +1,15 @@
 import os
 import pickle
+from pathlib import Path
 
 import fsspec
 import numpy
 import pytest
-from support import compute_digest, describe_directory, write_files
+from support import Cluster, compute_digest, describe_directory, write_files
 
-from epochstore import Blob, BlobNotFoundError, FileEntry
+from epochstore import Blob, BlobNotFoundError, Client, FileEntry, RequestError
 from epochstore._tree_format import encode_directory
+from epochstore.filesystem import TreeFileSystem
 
 
 @pytest.fixture
@@ -69,6 +71,43 @@ def test_absent_blob_is_no_absent_key(filesystem, client):
     assert mapper.get("other") is None
     with pytest.raises(BlobNotFoundError):
         mapper.get("chunk")
+    assert mapper.getitems(["other"], on_error="omit") == {}
+    with pytest.raises(BlobNotFoundError):
+        mapper.getitems(["other", "chunk"], on_error="omit")
+    with pytest.raises(BlobNotFoundError):
+        filesystem.cat([f"{tree}/chunk"], on_error="omit")
+    with pytest.raises(BlobNotFoundError):
+        filesystem.cat_ranges([f"{tree}/chunk"], [0], [1])
+
+
+def test_walk_follows_links_to_directories(filesystem: TreeFileSystem, client: Client, tmp_path: Path) -> None:
+    source = write_files(tmp_path / "source", {"a/x": b"x", "b/y": b"y"})
+    for name, target in {"a/b": "../b", "b/a": "../a", "b/root": "..", "b/absolute": "/usr", "b/dangling": "z"}.items():
+        os.symlink(target, source / name)
+    tree = client.put_tree(source)
+    expected_contents = {"a/x": b"x", "a/b/y": b"y", "b/y": b"y", "b/a/x": b"x"}
+
+    filesystem.get(tree, str(tmp_path / "copy"), recursive=True)
+
+    assert filesystem.glob(f"{tree}/a/*/y") == [f"{tree}/a/b/y"]
+    assert dict(filesystem.get_mapper(tree)) == expected_contents
+    assert len(filesystem.cat(tree, recursive=True)) == len(expected_contents)
+    assert describe_directory(tmp_path / "copy") == describe_directory(write_files(tmp_path / "all", expected_contents))
+
+
+def test_open_accepts_a_size(filesystem: TreeFileSystem, tree: str) -> None:
+    with filesystem.open(f"{tree}/a.txt", size=10) as file:
+        assert file.read() == b"0123456789"
+
+
+def test_cached_instance_follows_the_variables(cluster: Cluster, tree: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    options = cluster.get_options("read")
+    token = Path(options.pop("token_file")).read_text()
+    monkeypatch.setenv("EPOCHSTORE_NODE_TOKEN", "revoked")
+    with pytest.raises(RequestError, match="UNAUTHORIZED"):
+        fsspec.filesystem("epochstore", **options).exists(tree)
+    monkeypatch.setenv("EPOCHSTORE_NODE_TOKEN", token)
+    assert fsspec.filesystem("epochstore", **options).exists(tree)
 
 
 def test_numpy_reads_a_slice_without_the_rest(filesystem, client, tmp_path, sent_requests):

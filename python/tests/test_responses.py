@@ -2,10 +2,13 @@
 
 import http.server
 import json
-import sys
+import os
 import threading
+from collections.abc import Callable
+from pathlib import Path
 
 import pytest
+from mock_cluster import MockServer
 from support import compute_digest
 
 from epochstore import CheckResult, Client, DigestMismatchError, RequestError, UnavailableError
@@ -15,19 +18,12 @@ DIGEST = compute_digest(CONTENT)
 UNAVAILABLE = (503, {}, b'{"code": "UNAVAILABLE", "message": "absence is unproven"}')
 
 
-class MockServer(http.server.ThreadingHTTPServer):
-    def handle_error(self, *arguments: object) -> None:
-        """A client closes the connection when it refuses a response."""
-        if not isinstance(sys.exception(), ConnectionError):
-            super().handle_error(*arguments)
-
-
 @pytest.fixture
 def create_client():
     """Its server sends the given status, headers and body in turn, and repeats the last."""
     servers = []
 
-    def start_server(*responses):
+    def start_server(*responses, timeout=120):
         remaining_responses = list(responses)
 
         class Handler(http.server.BaseHTTPRequestHandler):
@@ -44,7 +40,7 @@ def create_client():
 
         servers.append(MockServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=servers[-1].serve_forever, args=[0.01]).start()
-        return Client(f"http://127.0.0.1:{servers[-1].server_port}", direct=False, timeout=2)
+        return Client(f"http://127.0.0.1:{servers[-1].server_port}", direct=False, timeout=timeout)
 
     yield start_server
     for server in servers:
@@ -72,6 +68,34 @@ def test_truncated_download_resumes(create_client, sent_requests):
     assert sent_requests[-1][2] == {"range": f"bytes={offset}-"}
 
 
+@pytest.mark.parametrize("method", ["get_bytes", "get_range", "get_file"])
+def test_wrong_content_is_read_again(create_client: Callable[..., Client], tmp_path: Path, method: str) -> None:
+    size, wrong_content = len(CONTENT), b"x" + CONTENT[1:]
+    client = create_client(
+        *[(206, {"content-range": f"bytes 0-{size - 1}/{size}"}, wrong_content)] * (2 if method == "get_range" else 1),
+        (206, {"content-range": f"bytes 0-0/{size}"}, CONTENT[:1]),
+        (206, {"content-range": f"bytes 1-{size - 1}/{size}"}, CONTENT[1:]),
+    )
+    arguments = {"get_bytes": [], "get_range": [0, 2 * size], "get_file": [tmp_path / "output"]}[method]
+    assert (getattr(client, method)(DIGEST, *arguments) or (tmp_path / "output").read_bytes()) == CONTENT
+
+
+def test_link_to_a_descriptor_or_pipe_is_kept(create_client: Callable[..., Client], tmp_path: Path) -> None:
+    client = create_client((200, {}, CONTENT))
+    os.mkfifo(tmp_path / "pipe")
+    with open(tmp_path / "redirected", "wb") as file:
+        (tmp_path / "stdout").symlink_to(f"/proc/self/fd/{file.fileno()}")
+        (tmp_path / "indirect").symlink_to("stdout")
+        (tmp_path / "pipe-link").symlink_to("pipe")
+        for name in ("stdout", "indirect", "pipe-link"):
+            with pytest.raises(FileExistsError):
+                client.get_file(DIGEST, tmp_path / name)
+            assert (tmp_path / name).is_symlink()
+    (tmp_path / "file-link").symlink_to("redirected")
+    client.get_file(DIGEST, tmp_path / "file-link")
+    assert (tmp_path / "file-link").read_bytes() == CONTENT and not (tmp_path / "redirected").read_bytes()
+
+
 def test_ignored_range_is_refused(create_client):
     with pytest.raises(UnavailableError, match="bytes=5-14"):
         create_client((200, {}, CONTENT)).get_range(DIGEST, 5, 10)
@@ -88,7 +112,7 @@ def test_ignored_range_is_refused(create_client):
 )
 def test_error_is_not_absence(create_client, method, response, error_type):
     with pytest.raises(error_type):
-        method(create_client(response), DIGEST)
+        method(create_client(response, timeout=2 if response is UNAVAILABLE else 120), DIGEST)
 
 
 def test_undecided_is_not_missing(create_client):

@@ -1,9 +1,22 @@
+import fcntl
 import os
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
-from support import compute_digest, describe_directory, write_files, write_random_files
+from support import TIMEOUT_SECONDS, Cluster, compute_digest, describe_directory, write_files, write_random_files
 
-from epochstore import Blob, BlobNotFoundError, DirectoryEntry, FileEntry, InvalidTreeError, LinkEntry, RestoreResult
+from epochstore import (
+    Blob,
+    BlobNotFoundError,
+    Client,
+    DirectoryEntry,
+    FileEntry,
+    InvalidTreeError,
+    LinkEntry,
+    RestoreResult,
+)
+from epochstore._files import FileReplacement
 from epochstore._tree_format import encode_directory
 
 EMPTY_BLOB = Blob(compute_digest(b""), 0)
@@ -58,6 +71,50 @@ def test_update_downloads_only_changes(client, tmp_path):
     assert describe_directory(output) == describe_directory(source) | {"unrelated": old_description["unrelated"]}
     assert (output / "edited").stat().st_mode & 0o777 == 0o600
     assert client.get_tree(digest, output) == RestoreResult([], [], 0)
+
+
+def test_restore_ignores_a_lock_on_its_directory(client: Client, tmp_path: Path) -> None:
+    digest = client.put_tree(write_files(tmp_path / "source", {"file": b"content"}))
+    descriptor = os.open(tmp_path, os.O_RDONLY)
+    fcntl.flock(descriptor, fcntl.LOCK_SH)
+    with ThreadPoolExecutor(1) as executor:
+        try:
+            assert executor.submit(client.get_tree, digest, tmp_path).result(TIMEOUT_SECONDS).added_paths == ["file"]
+        finally:
+            os.close(descriptor)
+
+
+@pytest.mark.parametrize("is_command_line", [False, True])
+def test_restores_share_temporary_files(
+    cluster: Cluster, client: Client, tmp_path: Path, is_command_line: bool
+) -> None:
+    digest = client.put_tree(write_files(tmp_path / "source", {"file": b"content"}))
+    output = write_files(tmp_path / "output", {".epochstore-0123456789abcdef.part": b"left by a killed restore"})
+    with FileReplacement(str(output / "running"), 0o666):
+        if is_command_line:
+            cluster.run_command("get", "--tree", digest, "-o", output)
+        else:
+            client.get_tree(digest, output)
+    assert sorted(os.listdir(output)) == ["file", "running"]
+
+
+def test_concurrent_restores_to_one_directory(client: Client, tmp_path: Path) -> None:
+    source = write_random_files(tmp_path / "source", 100, 2)
+    os.symlink("d0", source / "link")
+    digest = client.put_tree(source)
+    with ThreadPoolExecutor(3) as executor:
+        list(executor.map(client.get_tree, [digest] * 3, [tmp_path / "copy"] * 3))
+    assert describe_directory(tmp_path / "copy") == describe_directory(source)
+
+
+def test_restore_continues_after_absent_blobs(cluster: Cluster, client: Client, tmp_path: Path) -> None:
+    absent_digests = [compute_digest(os.urandom(32)) for _ in range(2)]
+    absent_entries = [FileEntry(digest, Blob(digest, 5)) for digest in absent_digests]
+    root = put_directory(client, *absent_entries, FileEntry("saved", Blob(client.put_bytes(b"x"), 1)))
+    with pytest.raises(BlobNotFoundError) as error:
+        cluster.create_client(thread_count=1).get_tree(root.digest, tmp_path)
+    assert os.listdir(tmp_path) == ["saved"]
+    assert all(digest in f"{error.value} {error.value.__notes__}" for digest in absent_digests)
 
 
 def test_restore_writes_through_no_link(client, tmp_path):

@@ -1,20 +1,28 @@
 """The requests of the HTTP API, each with failover."""
 
+import contextlib
 import hashlib
 import io
 from collections.abc import Callable, Iterator, Sequence
 from typing import Any, BinaryIO
 
-from epochstore._connections import Connections, NodeFailure
-from epochstore._digests import CHUNK_BYTES, EMPTY_DIGEST, Blob
+from epochstore._connections import Connections
+from epochstore._digests import CHUNK_BYTES, EMPTY_DIGEST, Blob, hash_content
 from epochstore._progress import ByteCounter, ignore_bytes
-from epochstore._router import Router
+from epochstore._responses import NodeFailure, Response
+from epochstore._router import IMMEDIATE_ATTEMPT_COUNT, Router
 from epochstore._tasks import check_cancellation
-from epochstore.errors import DigestMismatchError, RequestError
+from epochstore.errors import DigestMismatchError, RequestError, UnavailableError
 
 # A node answers an upload only once the replicas have it, and is given time for that at this rate.
 MIN_REPLICATION_BYTES_PER_SECOND = 16 << 20
+# It answers a check only once the replicas have read the blobs. While it answers probes, it is given time for that at
+# this rate, or up to the maximum if the sizes are unknown.
+MIN_VERIFICATION_BYTES_PER_SECOND = 1 << 20
+MAX_VERIFICATION_SECONDS = 4 * 3600
 LISTING_PAGE_SIZE = 10_000
+# Neither covers the blob, so a node of any release sends only chunks that a replica has verified.
+VERIFIED_RANGES = [(0, 1), (1, None)]
 
 # A blob's content, or the path of a file that has it.
 Source = bytes | str
@@ -66,43 +74,50 @@ class HttpApi:
             raise DigestMismatchError(f"the file {source!r} changed during its upload: {error}") from error
 
     def download_blob(
-        self, digest: str, write_chunk: Callable[[bytes], object], check_size: Callable[[int], None] = ignore_bytes
+        self,
+        digest: str,
+        write_chunk: Callable[[bytes], object],
+        check_size: Callable[[int], None] = ignore_bytes,
+        discard_chunks: Callable[[], object] | None = None,
     ) -> None:
-        """The chunks are valid only if this returns. `check_size` may refuse the blob before its first chunk."""
-        hasher = hashlib.sha256()
+        """The chunks are valid only if this returns. `check_size` may refuse the blob before its first chunk.
 
-        def hash_chunk(chunk: bytes) -> None:
-            hasher.update(chunk)
-            write_chunk(chunk)
-
-        if digest == EMPTY_DIGEST:
-            check_size(0)
-        else:
-            self._download_range(digest, 0, None, hash_chunk, check_size)
-        if hasher.hexdigest() != digest:
-            raise DigestMismatchError(f"the download of digest={digest} has the SHA-256 {hasher.hexdigest()}")
+        With `discard_chunks`, a download with another digest starts again.
+        """
+        try:
+            self._download_ranges(digest, [(0, None)], write_chunk, check_size)
+        except DigestMismatchError:
+            if discard_chunks is None:
+                raise
+            discard_chunks()
+            with contextlib.suppress(UnavailableError):
+                return self._download_ranges(digest, VERIFIED_RANGES, write_chunk, check_size)
+            raise
 
     def read_blob(self, digest: str, check_size: Callable[[int], None] = ignore_bytes) -> bytes:
         buffer = io.BytesIO()
-        self.download_blob(digest, buffer.write, check_size)
+        self.download_blob(digest, buffer.write, check_size, lambda: buffer.truncate(buffer.seek(0)))
         return buffer.getvalue()
 
     def read_range(self, digest: str, offset: int, length: int, check_size: Callable[[int], None]) -> bytes:
         buffer = io.BytesIO()
         try:
-            self._download_range(digest, offset, offset + length, buffer.write, check_size)
+            size = self._download_range(digest, offset, offset + length, buffer.write, check_size)
         except RequestError as error:
             if error.code != "RANGE_NOT_SATISFIABLE":
                 raise
             check_size(self.fetch_size(digest))
-        return buffer.getvalue()
+            return buffer.getvalue()
+        content = buffer.getvalue()
+        # A node of 0.4.0 sends unverified chunks for a range that covers the blob.
+        if len(content) == size and hash_content(content).digest != digest:
+            return self.read_blob(digest, check_size)
+        return content
 
     def fetch_size(self, digest: str) -> int:
         def attempt(url: str, timeout: float, method: str = "HEAD") -> int:
             try:
                 with self._connections.send_request(method, f"{url}/cas/{digest}", timeout) as response:
-                    if method == "GET":
-                        response.close()
                     return _parse_size(response)
             except RequestError:
                 if method == "GET":
@@ -112,10 +127,39 @@ class HttpApi:
 
         return self._router.run_with_failover(digest, attempt)
 
-    def find_missing(self, digests: Sequence[str], verify: bool) -> tuple[set[str], set[str]]:
-        """Returns the digests that are not proven saved, and those of them that are not proven absent either."""
-        document = self._request_json(digests[0], "/v1/find-missing", {"digests": digests, "verify": verify})
-        return set(document["missing"]), set(document["undecided"])
+    def find_missing(self, blobs: Sequence[Blob], verify: bool) -> tuple[set[str], set[str]]:
+        """Returns the digests that are proven absent, and those that are proven neither absent nor saved.
+
+        The sizes may be 0 if unknown. Other nodes are asked for what one leaves undecided, since it may be cut off.
+        """
+        missing: set[str] = set()
+        undecided = {blob.digest for blob in blobs}
+        answer_count = 0
+        response_delay = sum(blob.size for blob in blobs) / MIN_VERIFICATION_BYTES_PER_SECOND
+        if any(blob.size == 0 and blob.digest != EMPTY_DIGEST for blob in blobs):
+            response_delay = MAX_VERIFICATION_SECONDS
+
+        def attempt(url: str, timeout: float) -> None:
+            nonlocal answer_count
+            document = self._connections.request_json(
+                f"{url}{self._prefix}/v1/find-missing",
+                timeout,
+                {"digests": list(undecided), "verify": verify},
+                response_delay if verify else 0,
+                lambda: self._connections.probe_node(url, timeout / 2),
+            )
+            answer_count += 1
+            missing.update(undecided.intersection(document["missing"]).difference(document["undecided"]))
+            undecided.intersection_update(document["undecided"])
+            if undecided and answer_count < IMMEDIATE_ATTEMPT_COUNT:
+                raise NodeFailure(f"{url}: {len(undecided)} digests are undecided")
+
+        try:
+            self._router.run_with_failover(blobs[0].digest, attempt)
+        except UnavailableError:
+            if not answer_count:
+                raise
+        return missing, undecided
 
     def list_blobs(self, after: str | None) -> Iterator[Blob]:
         while True:
@@ -125,11 +169,34 @@ class HttpApi:
             if (after := page["next_after"]) is None:
                 return
 
-    def _request_json(self, digest: str | None, path: str, document: object = None) -> Any:
+    def _request_json(self, digest: str | None, path: str) -> Any:
         def attempt(url: str, timeout: float) -> Any:
-            return self._connections.request_json(url + self._prefix + path, timeout, document)
+            return self._connections.request_json(url + self._prefix + path, timeout)
 
         return self._router.run_with_failover(digest, attempt)
+
+    def _download_ranges(
+        self,
+        digest: str,
+        ranges: Sequence[tuple[int, int | None]],
+        write_chunk: Callable[[bytes], object],
+        check_size: Callable[[int], None],
+    ) -> None:
+        """Downloads and hashes the whole blob."""
+        hasher = hashlib.sha256()
+
+        def hash_chunk(chunk: bytes) -> None:
+            hasher.update(chunk)
+            write_chunk(chunk)
+
+        if digest == EMPTY_DIGEST:
+            return check_size(0)
+        for offset, end in ranges:
+            size = self._download_range(digest, offset, end, hash_chunk, check_size)
+            if end is not None and end >= size:
+                break
+        if hasher.hexdigest() != digest:
+            raise DigestMismatchError(f"the download of digest={digest} has the SHA-256 {hasher.hexdigest()}")
 
     def _download_range(
         self,
@@ -138,10 +205,10 @@ class HttpApi:
         end: int | None,
         write_chunk: Callable[[bytes], object],
         check_size: Callable[[int], None],
-    ) -> None:
-        """After a failure, the next node continues at the same offset."""
+    ) -> int:
+        """Returns the size of the whole blob. After a failure, the next node continues at the same offset."""
 
-        def attempt(url: str, timeout: float) -> None:
+        def attempt(url: str, timeout: float) -> int:
             nonlocal offset
             is_partial = offset > 0 or end is not None
             headers = {"range": f"bytes={offset}-{'' if end is None else end - 1}"} if is_partial else {}
@@ -159,11 +226,12 @@ class HttpApi:
                         raise NodeFailure(f"{url}: the body of digest={digest} ends at offset={offset} of {size}")
                     write_chunk(chunk)
                     offset += len(chunk)
+            return size
 
-        self._router.run_with_failover(digest, attempt, lambda: offset)
+        return self._router.run_with_failover(digest, attempt, lambda: offset)
 
 
-def _parse_size(response: Any) -> int:
+def _parse_size(response: Response) -> int:
     """Returns the size of the whole blob."""
     text = response.headers.get("content-range" if response.status == 206 else "content-length", "").rpartition("/")[2]
     if not text.isdecimal():

@@ -16,7 +16,7 @@ _SCHEMA: dict[str, list[tuple[int, str, str | list[str]]]] = {
     "DirectoryNode": [(1, "name", "bytes"), (2, "digest", "Digest")],
     "SymlinkNode": [(1, "name", "bytes"), (2, "target", "bytes")],
     "Directory": [(1, "files", ["FileNode"]), (2, "directories", ["DirectoryNode"]), (3, "symlinks", ["SymlinkNode"])],
-    "Status": [(1, "code", "int32")],
+    "Status": [(1, "code", "int32"), (2, "message", "string")],
     "UpdateItem": [(1, "digest", "Digest"), (2, "data", "bytes")],
     "UpdateResult": [(1, "digest", "Digest"), (2, "status", "Status")],
     "ReadResult": [(1, "digest", "Digest"), (2, "data", "bytes"), (3, "status", "Status")],

@@ -3,6 +3,7 @@
 import _thread
 import queue
 import threading
+import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import CancelledError
 from typing import Any, TypeVar
@@ -77,6 +78,13 @@ def check_cancellation() -> None:
     for cancellation in _thread_state.cancellations:
         if cancellation.is_set:
             raise CancelledError()
+
+
+def sleep_unless_cancelled(seconds: float) -> None:
+    deadline = time.monotonic() + seconds
+    while (remaining_seconds := deadline - time.monotonic()) > 0:
+        check_cancellation()
+        time.sleep(min(remaining_seconds, 0.1))
 
 
 def split_into_batches(

@@ -1,10 +1,11 @@
 """Checks, uploads and downloads many blobs in parallel.
 
-Small blobs travel in gRPC batches, each to a node that is a replica of all of its blobs. A blob that a batch fails to
-transfer, for any reason, is repeated over HTTP, so only that path retries and reports errors.
+Small blobs travel in gRPC batches, each to a node that is a replica of all of its blobs. A blob that batches fail to
+transfer, for any reason, is repeated over HTTP, so only that path waits for an outage and reports errors.
 """
 
 import collections
+import contextlib
 import dataclasses
 import functools
 import itertools
@@ -13,15 +14,17 @@ import threading
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
-from epochstore._connections import Connections, NodeFailure
+from epochstore._connections import Connections
 from epochstore._digests import Blob, hash_content, hash_file
+from epochstore._failures import BlobFailures
 from epochstore._http_api import HttpApi, Source, open_source
 from epochstore._messages import MESSAGES
 from epochstore._progress import ByteCounter, Progress, track_progress
-from epochstore._router import INITIAL_ATTEMPT_TIMEOUT_SECONDS, Router
+from epochstore._responses import OVERLOAD_CODES, NodeFailure
+from epochstore._router import INITIAL_ATTEMPT_TIMEOUT_SECONDS, Failover, Router
 from epochstore._tasks import map_in_parallel, split_into_batches
 from epochstore._workers import MIN_ITEM_COUNT_PER_WORKER, Key, Result, Value, run_in_workers
-from epochstore.errors import InvalidTreeError
+from epochstore.errors import InvalidTreeError, UnavailableError
 
 MAX_BATCHED_BLOB_BYTES = 1 << 20
 MAX_BATCH_BYTES = 2 << 20
@@ -58,12 +61,12 @@ class Transfers:
         self._connections = connections
         self._router = router
         self._namespace = namespace
-        self._thread_count = thread_count
+        self.thread_count = thread_count
         self._process_count = process_count
         self._serial_lock = threading.Lock()
 
     def __reduce__(self) -> tuple[object, ...]:
-        return Transfers, (self._connections, self._router, self._namespace, self._thread_count, self._process_count)
+        return Transfers, (self._connections, self._router, self._namespace, self.thread_count, self._process_count)
 
     def divide_work(
         self,
@@ -76,7 +79,7 @@ class Transfers:
         """Calls `function` for shares of `items`, in worker processes if there are many. It may read `sources`."""
         worker_count = min(
             self._process_count,
-            self._thread_count,
+            self.thread_count,
             len(os.sched_getaffinity(0)),
             len(items) // MIN_ITEM_COUNT_PER_WORKER,
         )
@@ -84,7 +87,7 @@ class Transfers:
             return [function(self, items, add_bytes)]
         keys = sorted(items, key=get_size, reverse=True)
         shares = [{key: items[key] for key in keys[index::worker_count]} for index in range(worker_count)]
-        transfers = Transfers(self._connections, self._router, self._namespace, self._thread_count // worker_count, 1)
+        transfers = Transfers(self._connections, self._router, self._namespace, self.thread_count // worker_count, 1)
         results, remaining_items = run_in_workers(functools.partial(function, transfers), shares, add_bytes)
         return [*results, function(self, remaining_items, add_bytes)] if remaining_items else results
 
@@ -99,15 +102,23 @@ class Transfers:
     def check_blobs(self, blobs: Collection[Blob], verify: bool) -> CheckResult:
         """The sizes may be 0 if unknown."""
         batches = self._group_by_replica(blobs, MAX_CHECK_BLOB_COUNT, MAX_CHECK_BYTES)
-        unsaved: set[str] = set()
+        missing: set[str] = set()
         undecided: set[str] = set()
-        for batch_unsaved, batch_undecided in map_in_parallel(
-            lambda batch: self.http.find_missing([blob.digest for blob in batch], verify), batches, self._thread_count
-        ):
-            unsaved |= batch_unsaved
-            undecided |= batch_undecided
-        saved = frozenset(blob.digest for blob in blobs) - unsaved - undecided
-        return CheckResult(saved, frozenset(unsaved - undecided), frozenset(undecided))
+        # A batch that fails must not keep the others from being renewed.
+        failures = BlobFailures(self.thread_count)
+
+        def check_batch(batch: list[Blob]) -> None:
+            batch_missing, batch_undecided = set[str](), {blob.digest for blob in batch}
+            with failures.record_outcome():
+                batch_missing, batch_undecided = self.http.find_missing(batch, verify)
+            missing.update(batch_missing)
+            undecided.update(batch_undecided)
+
+        map_in_parallel(check_batch, batches, self.thread_count)
+        if batches and len(failures.errors) == len(batches):
+            raise failures.errors[0]
+        saved = frozenset(blob.digest for blob in blobs) - missing - undecided
+        return CheckResult(saved, frozenset(missing), frozenset(undecided))
 
     def upload_blobs(self, sources: Mapping[Blob, Source], progress: Progress) -> None:
         """Skips the blobs that the replicas have verified."""
@@ -140,7 +151,7 @@ class Transfers:
             return results
 
         batches = list(split_into_batches(sizes_by_path, sizes_by_path.__getitem__, MAX_BATCH_BLOB_COUNT, 16 << 20))
-        return list(itertools.chain.from_iterable(map_in_parallel(hash_batch, batches, min(4, self._thread_count))))
+        return list(itertools.chain.from_iterable(map_in_parallel(hash_batch, batches, min(4, self.thread_count))))
 
     def _upload_share(self, sources: Mapping[Blob, Source], add_bytes: ByteCounter) -> None:
         self._transfer_blobs(
@@ -158,14 +169,16 @@ class Transfers:
         """`transfer_batch` takes a node's URL, and returns the blobs that failed."""
 
         def run_batch(batch: list[Blob]) -> None:
-            for _ in range(BATCH_ATTEMPT_COUNT):
-                url = self._router.find_replica(self._router.get_placement(), batch[0].digest) if batch[1:] else None
-                if url is None:
-                    break
-                try:
-                    batch = transfer_batch(url, batch)
-                except NodeFailure:
-                    self._router.report_failure(url)
+            # During an overload, a request for each blob would multiply the load. So one blob waits for its end over
+            # HTTP, and the rest is a batch again. After other failures that share grows, in case only gRPC fails.
+            single_count, timeout_count = 1, 0
+            while len(batch) > 1 and timeout_count < BATCH_ATTEMPT_COUNT:
+                batch, failures = self._repeat_batch(batch, transfer_batch)
+                timeout_count += sum(failure.is_timeout for failure in failures)
+                for blob in batch[:single_count]:
+                    transfer_blob(blob)
+                batch = batch[single_count:]
+                single_count *= 1 if any(failure.is_overload for failure in failures) else 4
             for blob in batch:
                 transfer_blob(blob)
 
@@ -177,7 +190,24 @@ class Transfers:
         # The largest start first, so that none runs alone at the end.
         single_blobs = sorted(set(blobs).difference(small_blobs), key=lambda blob: -blob.size)
         batches = self._group_by_replica(small_blobs, MAX_BATCH_BLOB_COUNT, MAX_BATCH_BYTES)
-        map_in_parallel(run_batch, _interleave([[[blob] for blob in single_blobs], batches]), self._thread_count)
+        map_in_parallel(run_batch, _interleave([[[blob] for blob in single_blobs], batches]), self.thread_count)
+
+    def _repeat_batch(
+        self, batch: list[Blob], transfer_batch: Callable[[str, list[Blob]], list[Blob]]
+    ) -> tuple[list[Blob], list[NodeFailure]]:
+        """Returns the blobs that remain, and why attempts have transferred none."""
+        failover = Failover(self._router, batch[0].digest, uses_seeds=False)
+        failures = []
+        for _ in range(BATCH_ATTEMPT_COUNT):
+            if len(batch) <= 1 or self._router.health.get_state(url := failover.choose_node()).is_unreachable:
+                break
+            try:
+                batch = transfer_batch(url, batch)
+            except NodeFailure as failure:
+                failures.append(failure)
+                with contextlib.suppress(UnavailableError):
+                    failover.record_failure(url, failure)
+        return batch, failures
 
     def _group_by_replica(self, blobs: Iterable[Blob], max_count: int, max_bytes: int) -> list[list[Blob]]:
         """Consecutive batches go to different nodes."""
@@ -229,7 +259,11 @@ class Transfers:
     def _call_batch_method(self, url: str, method: str, request: Any) -> Any:
         timeout = 2 * INITIAL_ATTEMPT_TIMEOUT_SECONDS
         response = self._connections.call_storage_method(url, method, request.SerializeToString(), timeout)
-        return MESSAGES[f"{method}Response"].FromString(response).responses
+        results = MESSAGES[f"{method}Response"].FromString(response).responses
+        if results and all(result.status.code for result in results):
+            message = results[0].status.message
+            raise NodeFailure(f"{url}: {method}: {message}", is_overload=message.startswith(OVERLOAD_CODES))
+        return results
 
 
 def create_size_check(blob: Blob) -> Callable[[int], None]:

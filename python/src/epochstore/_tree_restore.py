@@ -4,38 +4,39 @@
 2. No directory is deleted or replaced, so none can become a link, even if the file system ignores letter case.
 3. A file or link is created under a new name and renamed. No existing file is written, nor its mode changed.
 
-It does not defend against another program that changes the directory meanwhile.
+Other restores may run in the directory meanwhile. It does not defend against other programs that change it.
 """
 
 import collections
 import contextlib
 import dataclasses
 import errno
-import fcntl
+import functools
+import itertools
 import os
-import shutil
 import stat
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
-from epochstore._digests import CHUNK_BYTES, Blob
+from epochstore._digests import Blob
+from epochstore._failures import BlobFailures, raise_errors
+from epochstore._file_download import OutputFile, download_to_files
 from epochstore._files import (
-    RESTORE_NAME_PATTERN,
-    RESTORE_PREFIX,
+    TEMPORARY_NAME_BYTES,
+    TEMPORARY_NAME_PATTERN,
     EntryReplacement,
     FileReplacement,
     compute_mode,
+    delete_if_abandoned,
     find_status,
+    repeat_if_deleted,
 )
 from epochstore._progress import ByteCounter, Progress, track_progress
 from epochstore._transfers import Transfers, create_size_check
 from epochstore._tree_format import DirectoryEntry, FileEntry, LinkEntry, TreeEntry, convert_to_local
 from epochstore._tree_reader import read_tree
+from epochstore.errors import EpochstoreError
 
 MAX_PATH_BYTES = 4095
-TEMPORARY_NAME_BYTES = len(RESTORE_PREFIX) + 16
-
-# The path and the mode.
-OutputFile = tuple[str, int]
 
 
 @dataclasses.dataclass(frozen=True)
@@ -63,39 +64,24 @@ def restore_tree(
     root_path = os.path.realpath(output_directory)
     if not dry_run:
         os.makedirs(root_path, exist_ok=True)
-    with contextlib.nullcontext() if dry_run else _lock_directory(root_path):
-        changes, existing_directories = _plan_changes(transfers, entries, root_path, progress)
-        files_by_blob = collections.defaultdict(list)
-        for change in changes:
-            if isinstance(change.entry, FileEntry):
-                mode = compute_mode(change.old_status, change.entry.is_executable)
-                files_by_blob[change.entry.blob].append((change.path, mode))
-        total_bytes = sum(blob.size for blob in files_by_blob)
-        if not dry_run:
-            _delete_abandoned_files(existing_directories, entries)
-            _create_directories_and_links(changes)
-            with track_progress(progress, "download", total_bytes) as add_bytes:
-                transfers.divide_work(_download_files, files_by_blob, lambda blob: blob.size, add_bytes)
+    changes, existing_directories = _plan_changes(transfers, entries, root_path, progress)
+    files_by_blob = collections.defaultdict(list)
+    for change in changes:
+        if isinstance(change.entry, FileEntry):
+            mode = compute_mode(change.old_status, change.entry.is_executable)
+            files_by_blob[change.entry.blob].append((change.path, mode))
+    total_bytes = sum(blob.size for blob in files_by_blob)
+    if not dry_run:
+        _delete_abandoned_files(existing_directories, entries)
+        _create_directories_and_links(changes)
+        with track_progress(progress, "download", total_bytes) as add_bytes:
+            errors = transfers.divide_work(_download_files, files_by_blob, lambda blob: blob.size, add_bytes)
+        raise_errors(list(itertools.chain.from_iterable(errors)))
     return RestoreResult(
         sorted(change.tree_path for change in changes if not change.old_status),
         sorted(change.tree_path for change in changes if change.old_status),
         total_bytes,
     )
-
-
-@contextlib.contextmanager
-def _lock_directory(path: str) -> Iterator[None]:
-    """Makes restores to one directory take turns, on a file system that can lock directories."""
-    descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        with contextlib.suppress(OSError):
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
-        yield
-    finally:
-        # A child that was forked meanwhile shares the lock, so closing alone would not release it.
-        with contextlib.suppress(OSError):
-            fcntl.flock(descriptor, fcntl.LOCK_UN)
-        os.close(descriptor)
 
 
 def _plan_changes(
@@ -147,44 +133,57 @@ def _may_be_correct(path: str, status: os.stat_result, entry: FileEntry) -> bool
 def _delete_abandoned_files(existing_directories: dict[str, str], entries: dict[str, TreeEntry]) -> None:
     """Deletes the temporary files that a killed restore has left."""
     for tree_path, path in existing_directories.items():
-        for name in filter(RESTORE_NAME_PATTERN.fullmatch, os.listdir(path)):
+        for name in filter(TEMPORARY_NAME_PATTERN.fullmatch, os.listdir(path)):
             if os.path.join(tree_path, name) not in entries:
-                os.unlink(os.path.join(path, name))
+                delete_if_abandoned(os.path.join(path, name))
 
 
 def _create_directories_and_links(changes: list[Change]) -> None:
     for change in changes:
         if isinstance(change.entry, DirectoryEntry):
-            if change.old_status:
-                os.unlink(change.path)
-            os.mkdir(change.path)
+            _create_directory(change)
     for change in changes:
         if isinstance(change.entry, LinkEntry):
-            with EntryReplacement(change.path, RESTORE_PREFIX) as replacement:
-                os.symlink(convert_to_local(change.entry.target), replacement.temporary_path)
+            repeat_if_deleted(functools.partial(_create_link, change.path, change.entry))
+
+
+def _create_directory(change: Change) -> None:
+    """Another restore may have created it since the plan."""
+    if change.old_status:
+        with contextlib.suppress(FileNotFoundError, IsADirectoryError):
+            os.unlink(change.path)
+    try:
+        os.mkdir(change.path)
+    except FileExistsError:
+        if not stat.S_ISDIR(os.lstat(change.path).st_mode):
+            raise
+
+
+def _create_link(path: str, entry: LinkEntry) -> None:
+    with EntryReplacement(path) as replacement:
+        os.symlink(convert_to_local(entry.target), replacement.temporary_path)
+
+
+def _write_file(output: OutputFile, content: bytes) -> None:
+    with FileReplacement(*output, is_locked=False) as file:
+        file.write(content)
 
 
 def _download_files(
     transfers: Transfers, files_by_blob: Mapping[Blob, list[OutputFile]], add_bytes: ByteCounter
-) -> None:
-    def open_output(output: OutputFile) -> FileReplacement:
-        path, mode = output
-        return FileReplacement(path, RESTORE_PREFIX, mode)
+) -> list[EpochstoreError]:
+    """Returns the errors of single blobs, after which it continues with the others."""
+    failures = BlobFailures(transfers.thread_count)
 
     def write_content(blob: Blob, content: bytes) -> None:
         for output in files_by_blob[blob]:
-            with open_output(output) as file:
-                file.write(content)
+            repeat_if_deleted(functools.partial(_write_file, output, content))
+        failures.record_success()
         add_bytes(blob.size)
 
     def download_blob(blob: Blob) -> None:
-        first_output, *other_outputs = files_by_blob[blob]
-        with open_output(first_output) as file:
-            transfers.http.download_blob(
-                blob.digest, lambda chunk: add_bytes(file.write(chunk)), create_size_check(blob)
-            )
-            for output in other_outputs:
-                with open(file.temporary_path, "rb") as source, open_output(output) as copy:
-                    shutil.copyfileobj(source, copy, CHUNK_BYTES)
+        with failures.record_outcome():
+            download_to_files(transfers.http, blob.digest, files_by_blob[blob], create_size_check(blob), add_bytes)
 
     transfers.download_blobs(files_by_blob, write_content, download_blob)
+    return failures.errors

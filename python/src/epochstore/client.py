@@ -1,18 +1,18 @@
 """The public operations."""
 
 import copy
-import errno
 import os
 import re
 import stat
 import urllib.parse
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 from typing import Self
 
 from epochstore._connections import Connections
+from epochstore._credentials import Token, TrustedCertificates
 from epochstore._digests import Blob, hash_content, parse_digest
-from epochstore._files import DOWNLOAD_PREFIX, FileReplacement, compute_mode, find_status
+from epochstore._file_download import download_to_files
+from epochstore._files import check_replaceable, compute_mode, find_status
 from epochstore._progress import Progress, ignore_bytes, track_progress
 from epochstore._router import Router
 from epochstore._tasks import map_in_parallel
@@ -31,7 +31,7 @@ class Client:
 
     Args:
         urls: The HTTP URLs of some nodes, as a list or separated by commas. By default EPOCHSTORE_NODE_URL.
-        token: A read or write token. By default that of `token_file`, or else EPOCHSTORE_TOKEN.
+        token: A read or write token. By default that of `token_file`, or else EPOCHSTORE_NODE_TOKEN.
         ca_file: The cluster's ca.pem. By default EPOCHSTORE_CA_FILE, or else the system's authorities.
         namespace: The namespace of writes, checks and listings. Reads find a blob in any.
         direct: Whether to send requests to the replicas. Otherwise all go to `urls` over HTTP/1.1, as a proxy needs.
@@ -57,12 +57,12 @@ class Client:
     ) -> None:
         if not timeout > 0 or thread_count < 1 or process_count < 1:
             raise ValueError(f"{timeout=}, {thread_count=} and {process_count=} must be positive")
-        if token is None and token_file is not None:
-            token = Path(token_file).read_text("utf-8-sig")
-        if token is None:
-            token = os.environ.get("EPOCHSTORE_TOKEN") or None
+        if token is None and token_file is None:
+            # Not EPOCHSTORE_TOKEN, which holds the admin token in an operator's shell.
+            token = os.environ.get("EPOCHSTORE_NODE_TOKEN") or None
         ca_path = os.fspath(ca_file) if ca_file else os.environ.get("EPOCHSTORE_CA_FILE") or None
-        self._connections = Connections(token and token.strip(), ca_path, allow_http, thread_count)
+        token_path = None if token_file is None else os.fspath(token_file)
+        self._connections = Connections(Token(token, token_path), TrustedCertificates(ca_path), allow_http)
         seed_urls = _parse_urls(os.environ.get("EPOCHSTORE_NODE_URL", "") if urls is None else urls)
         for url in seed_urls:
             if not self._connections.is_permitted(url):
@@ -119,17 +119,16 @@ class Client:
     def get_file(self, digest: str, path: LocalPath, *, progress: Progress = False) -> None:
         """Replaces the file or link at `path` once the blob is verified."""
         digest, path = parse_digest(digest), os.fspath(path)
+        check_replaceable(path)
         status = find_status(path)
-        if status and not stat.S_ISREG(status.st_mode) and not stat.S_ISLNK(status.st_mode):
-            raise FileExistsError(errno.EEXIST, "The output is a directory or a special file", path)
         is_executable = bool(status and stat.S_ISREG(status.st_mode) and status.st_mode & stat.S_IXUSR)
         total_bytes = self.get_size(digest) if progress else 0
         with track_progress(progress, "download", total_bytes) as add_bytes:
-            with FileReplacement(path, DOWNLOAD_PREFIX, compute_mode(status, is_executable)) as file:
-                self._transfers.http.download_blob(digest, lambda chunk: add_bytes(file.write(chunk)))
+            outputs = [(path, compute_mode(status, is_executable))]
+            download_to_files(self._transfers.http, digest, outputs, ignore_bytes, add_bytes)
 
     def get_range(self, digest: str, offset: int, length: int) -> bytes:
-        """Returns `length` bytes, or fewer at the blob's end. The replica verifies them; the client cannot."""
+        """Returns `length` bytes, or fewer at the blob's end. The replica verifies them."""
         if offset < 0 or length < 1:
             raise ValueError(f"offset={offset} must be at least 0, and length={length} at least 1")
         return self._transfers.http.read_range(parse_digest(digest), offset, length, ignore_bytes)

@@ -12,6 +12,9 @@ class BlobNotFoundError(EpochstoreError):
 class UnavailableError(EpochstoreError):
     """No node gave an answer within the timeout. The blob may be saved, and a repeat is safe."""
 
+    # No node answered at all, not even with an error.
+    is_unreachable = False
+
 
 class DigestMismatchError(EpochstoreError):
     """Downloaded content does not have its digest, or a file changed during its upload."""

@@ -19,10 +19,18 @@ from epochstore._tree_format import (
     decode_directory,
 )
 from epochstore.client import Client
+from epochstore.errors import EpochstoreError
 
 MAX_LINK_COUNT = 40
 CACHED_DIRECTORY_COUNT = 1024
 READ_AHEAD_BYTES = 1 << 20
+
+
+class _EnvironmentSettings:
+    """A class attribute with the present values of the client's variables."""
+
+    def __get__(self, instance: object, owner: object) -> list[str | None]:
+        return [os.environ.get(f"EPOCHSTORE_{name}") for name in ("NODE_URL", "NODE_TOKEN", "CA_FILE")]
 
 
 class TreeFileSystem(AbstractFileSystem):
@@ -33,6 +41,9 @@ class TreeFileSystem(AbstractFileSystem):
     """
 
     protocol = "epochstore"
+    # fsspec reuses an instance whose arguments and these attributes are equal.
+    _extra_tokenize_attributes = ("_environment_settings",)
+    _environment_settings = _EnvironmentSettings()
 
     def __init__(self, urls: str | list[str] | None = None, **options: Any) -> None:
         own_names = {"use_listings_cache", "listings_expiry_time", "max_paths", "asynchronous", "loop"}
@@ -45,7 +56,7 @@ class TreeFileSystem(AbstractFileSystem):
         return _describe_entry(self._strip_protocol(path), self._resolve_path(path))
 
     def ls(self, path: str, detail: bool = True, **kwargs: Any) -> list[Any]:
-        """Has a link to a file as that file. Any other link has the type `link`, so that a walk cannot cycle."""
+        """Has a link as its target. One without a target in the tree, or that closes a cycle, has the type `link`."""
         path = self._strip_protocol(path)
         entry = self._resolve_path(path)
         if isinstance(entry, DirectoryEntry):
@@ -53,6 +64,40 @@ class TreeFileSystem(AbstractFileSystem):
         else:
             items = [_describe_entry(path, entry)]
         return items if detail else [item["name"] for item in items]
+
+    def find(self, path: str, *args: Any, **kwargs: Any) -> Any:
+        """Omits the entries of the type `link`, which fsspec would read as files."""
+        if len(args) < 3:
+            is_detailed = kwargs.pop("detail", False)
+        else:
+            is_detailed, args = args[2], args[:2]
+        items = super().find(path, *args, detail=True, **kwargs)
+        items = {name: item for name, item in items.items() if item.get("type") != "link"}
+        return items if is_detailed else list(items)
+
+    def cat(self, path: Any, recursive: bool = False, on_error: str = "raise", **kwargs: Any) -> Any:
+        """`on_error` applies only to a path that is no file. Zarr takes an omitted chunk for default values."""
+        paths = self.expand_path(path, recursive=recursive)
+        if not isinstance(path, list) and paths == [self._strip_protocol(path)]:
+            return self.cat_file(paths[0], **kwargs)
+        contents: dict[str, bytes | OSError] = {}
+        for file_path in paths:
+            try:
+                contents[file_path] = self.cat_file(file_path, **kwargs)
+            except (FileNotFoundError, IsADirectoryError) as error:
+                if on_error == "return":
+                    contents[file_path] = error
+                elif on_error == "raise" and not (recursive and isinstance(error, IsADirectoryError)):
+                    raise
+        return contents
+
+    def cat_ranges(self, *args: Any, **kwargs: Any) -> list[Any]:
+        """Like `cat`, it returns no EpochstoreError in place of content."""
+        contents: list[Any] = super().cat_ranges(*args, **kwargs)
+        for content in contents:
+            if isinstance(content, EpochstoreError):
+                raise content
+        return contents
 
     def exists(self, path: str, **kwargs: Any) -> bool:
         return self._find_entry(path) is not None
@@ -88,6 +133,7 @@ class TreeFileSystem(AbstractFileSystem):
     def _open(self, path: str, mode: str = "rb", block_size: int | None = None, **kwargs: Any) -> "TreeFile":
         if mode != "rb":
             self._refuse_change(path)
+        kwargs.pop("size", None)
         return TreeFile(self, path, self._resolve_file(path), block_size or READ_AHEAD_BYTES, **kwargs)
 
     def _refuse_change(self, path: str, *args: Any, **kwargs: Any) -> NoReturn:
@@ -113,7 +159,18 @@ class TreeFileSystem(AbstractFileSystem):
     def _describe_child(self, parent_path: str, entry: TreeEntry) -> dict[str, Any]:
         path = f"{parent_path}/{entry.name}"
         target = self._find_entry(path) if isinstance(entry, LinkEntry) else None
-        return _describe_entry(path, target if isinstance(target, FileEntry) else entry)
+        if target is None or (isinstance(target, DirectoryEntry) and self._is_cycle(parent_path, path)):
+            return _describe_entry(path, entry)
+        return _describe_entry(path, target)
+
+    def _is_cycle(self, parent_path: str, link_path: str) -> bool:
+        """Whether the link's target is a directory on `parent_path`."""
+        target_names = [entry.name for entry in self._resolve_ancestors(link_path)]
+        while parent_path:
+            if [entry.name for entry in self._resolve_ancestors(parent_path)] == target_names:
+                return True
+            parent_path = parent_path.rpartition("/")[0]
+        return False
 
     def _find_entry(self, path: str) -> TreeEntry | None:
         try:
@@ -128,6 +185,10 @@ class TreeFileSystem(AbstractFileSystem):
         return entry.blob
 
     def _resolve_path(self, path: str) -> FileEntry | DirectoryEntry:
+        return self._resolve_ancestors(path)[-1]
+
+    def _resolve_ancestors(self, path: str) -> list[FileEntry | DirectoryEntry]:
+        """Returns the entries from the root to the one that `path` names, without links."""
         digest, *names = self._strip_protocol(path).split("/")
         digest = parse_digest(digest)
         ancestors: list[FileEntry | DirectoryEntry] = [
@@ -150,7 +211,7 @@ class TreeFileSystem(AbstractFileSystem):
                     link_count += 1
                     names[:0] = entry.target.split("/")
         else:
-            return ancestors[-1]
+            return ancestors
         raise FileNotFoundError(errno.ENOENT, "The tree has no such file or directory", path)
 
 
