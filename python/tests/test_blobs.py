@@ -170,6 +170,23 @@ def test_node_refuses_requests_for_another_cluster(cluster: Cluster, client: Cli
         connections.call_storage_method(url, "BatchReadBlobs", b"", 120)
 
 
+@pytest.mark.parametrize("size", [10, 3_000_000])
+def test_seed_outside_the_placement_is_usable(cluster: Cluster, size: int) -> None:
+    """As a load balancer is. Each of its answers must name the cluster, or the client refuses it."""
+    client = cluster.create_client(direct=False)
+    client.is_saved("0" * 64)
+    client._connections.record_members(["https://unreachable.invalid"])
+    content = os.urandom(size)
+
+    digest = client.put_bytes(content)
+
+    assert client.get_bytes(digest) == content and client.get_size(digest) == size
+    assert client.get_range(digest, 1, size) == content[1:] and client.get_range(digest, size, 1) == b""
+    assert next(client.list_blobs())
+    with pytest.raises(BlobNotFoundError):
+        client.get_bytes("0" * 64)
+
+
 def test_forked_processes(client, tmp_path):
     source = write_random_files(tmp_path / "source", 100)
     digest = client.put_tree(source)

@@ -19,6 +19,7 @@ from epochstore._tasks import check_cancellation
 from epochstore.errors import EpochstoreError, RequestError
 
 CLUSTER_HEADER = "epochstore-cluster"
+USER_AGENT = "epochstore-python"
 POLL_INTERVAL_SECONDS = 0.5
 
 
@@ -81,7 +82,12 @@ class Connections:
         is_reusable = False
         try:
             connection.sock.settimeout(timeout)
-            all_headers = {CLUSTER_HEADER: "*", **self._create_headers(token), **(headers or {})}
+            all_headers = {
+                "user-agent": USER_AGENT,
+                CLUSTER_HEADER: "*",
+                **self._create_headers(token),
+                **(headers or {}),
+            }
             is_sent = _write_request(connection, method, url, url[path_index:], all_headers, body)
             connection.response_class = http.client.HTTPResponse
             if response_delay >= POLL_INTERVAL_SECONDS:
@@ -98,6 +104,11 @@ class Connections:
                     raise self._explain_refusal(error, token) if response.status == 401 else error
                 yield response
                 is_reusable = is_sent and response.discard_body()
+        except NodeFailure as failure:
+            if failure.is_unreachable:
+                # If the node's machine has rebooted, each of them would cost another failure.
+                _pools.close_connections(self._owner, origin)
+            raise
         finally:
             if is_reusable:
                 _pools.release_connection(self._owner, origin, connection)

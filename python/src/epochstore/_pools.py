@@ -43,10 +43,10 @@ def release_connection(owner: object, url: str, connection: http.client.HTTPConn
                 oldest_connection.close()
 
 
-def close_connections(owner: object = None) -> None:
-    """Closes the idle connections of `owner`, or of all owners."""
+def close_connections(owner: object = None, url: str | None = None) -> None:
+    """Closes the idle connections of `owner` to `url`. None stands for all."""
     for connection, key in _idle_connections.copy().items():
-        if owner in (None, key[0]) and _remove_connection(connection):
+        if owner in (None, key[0]) and url in (None, key[1]) and _remove_connection(connection):
             connection.close()
 
 
