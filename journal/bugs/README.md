@@ -288,6 +288,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Java client and overload
 
+- [java-get-replaces-device-and-link](java-get-replaces-device-and-link.md)
 - [refused-put-blames-local-file](refused-put-blames-local-file.md)
 - [put-async-confirms-unsaved-content](put-async-confirms-unsaved-content.md)
 - [blocked-streams-hang-other-transfers](blocked-streams-hang-other-transfers.md)

@@ -4,12 +4,14 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.Namespace;
+import io.epochstore.core.process.OutputLinks;
 import io.epochstore.core.runtime.EventLoop;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.time.Duration;
@@ -176,13 +178,18 @@ public final class EpochstoreClient implements AutoCloseable {
         return getRangeAsync(digest, 0, Long.MAX_VALUE);
     }
 
-    /** Downloads a blob and returns its size. {@code file} is replaced only once the whole blob is verified. */
+    /** Downloads a blob and returns its size. {@code file}, or the file that it links to, is replaced only once the whole blob is verified. */
     public long get(Digest digest, Path file) {
         AtomicLong size = new AtomicLong();
         try {
-            TemporaryFiles.replaceEntry(file, temporaryFile -> {
+            Path target = OutputLinks.resolveLinks(file);
+            if (Files.exists(target, LinkOption.NOFOLLOW_LINKS)
+                    && !Files.isRegularFile(target, LinkOption.NOFOLLOW_LINKS)) {
+                throw new IOException("not a regular file; pass an OutputStream instead");
+            }
+            TemporaryFiles.replaceEntry(target, temporaryFile -> {
                 try (FileChannel channel = TemporaryFiles.createLockedFile(temporaryFile)) {
-                    copyPermissions(file, temporaryFile);
+                    copyPermissions(target, temporaryFile);
                     size.set(downloadToChannel(digest, channel));
                 }
             });

@@ -24,6 +24,9 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -157,6 +160,23 @@ class EpochstoreClientTest {
 
         assertThat(directory.toFile().list()).containsExactly("output");
         assertThat(output).hasContent("old");
+    }
+
+    @Test
+    void downloadReplacesNeitherALinkNorASpecialFile() throws IOException {
+        Digest digest = client.put(new byte[] {1}).digest();
+        Path target = Files.writeString(directory.resolve("target"), "old");
+        Path link = Files.createSymbolicLink(directory.resolve("link"), target);
+        Path socket = directory.resolve("socket");
+        ServerSocketChannel.open(StandardProtocolFamily.UNIX)
+                .bind(UnixDomainSocketAddress.of(socket))
+                .close();
+
+        client.get(digest, link);
+
+        assertThat(link).isSymbolicLink();
+        assertThat(target).hasBinaryContent(new byte[] {1});
+        assertThatThrownBy(() -> client.get(digest, socket)).hasMessageContaining("not a regular file");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.epochstore.common;
 
+import io.epochstore.core.process.OutputLinks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.CharacterCodingException;

@@ -1,8 +1,8 @@
 package io.epochstore.cli.data;
 
 import io.epochstore.client.EpochstoreClient;
-import io.epochstore.common.OutputLinks;
 import io.epochstore.core.Digest;
+import io.epochstore.core.process.OutputLinks;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.FilterOutputStream;

@@ -1,2 +1,2 @@
-/** Process-level utilities: calls into the C library, and closing resources in reverse order. */
+/** Process-level utilities: calls into the C library, output paths, and closing resources in reverse order. */
 package io.epochstore.core.process;

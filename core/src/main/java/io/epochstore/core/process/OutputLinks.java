@@ -1,4 +1,4 @@
-package io.epochstore.common;
+package io.epochstore.core.process;
 
 import java.io.IOException;
 import java.nio.file.FileSystemException;
