@@ -10,4 +10,4 @@
 
 **Cost.** None. One large upload still moves at 341 KiB/s or more, so only the average holds.
 
-**Tests.** The reproduction, which takes 3 minutes.
+**Tests.** `BulkCommandTest.lowRateHoldsOnAverageForLargeUploads`, and the reproduction, which takes 3 minutes.

@@ -10,4 +10,4 @@
 
 **Cost.** One `stat` for each locked blob.
 
-**Tests.** The reproduction.
+**Tests.** `BlobCacheTest`, and the reproduction.

@@ -12,6 +12,7 @@ import io.epochstore.client.mirror.MirrorProgress;
 import io.epochstore.client.tree.RenewalResult;
 import io.epochstore.client.tree.TreeClient;
 import io.epochstore.core.Digest;
+import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
@@ -211,6 +212,21 @@ class BulkCommandTest {
 
         assertThat(totals.copiedBlobCount()).isEqualTo(100);
         assertThat(readDigests).hasSizeBetween(1, 2);
+    }
+
+    /** A lower bound on the time holds on any machine. Each chunk waits at most 3 s, which alone would end the run after 6 s. */
+    @Test
+    void lowRateHoldsOnAverageForLargeUploads() throws IOException {
+        BlobDirectory backup = BlobDirectory.createDirectory(directory);
+        byte[] content = createContent(1, Limits.CHUNK_BYTES + 1);
+        Path file = getBackupFile(Digest.compute(content));
+        Files.createDirectories(file.getParent());
+        Files.write(file, content);
+        long startNanos = System.nanoTime();
+
+        new Mirror(backup, new BlobNamespace(client, directory), false, content.length / 9, _ -> {}).copyBlobs();
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(8));
     }
 
     private EpochstoreClient createClient(Duration timeout) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.epochstore.core.Digest;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -49,8 +50,8 @@ class DigestListTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"UTF-16", "UTF-16LE", "UTF-16BE", "x-UTF-16LE-BOM"})
-    void errorNamesUtf16(String charsetName) {
-        assertThatThrownBy(() -> DigestList.readDigests(new ByteArrayInputStream(HEX.getBytes(charsetName))))
+    void errorNamesUtf16(Charset charset) {
+        assertThatThrownBy(() -> DigestList.readDigests(new ByteArrayInputStream(HEX.getBytes(charset))))
                 .hasMessageContaining("UTF-16");
     }
 

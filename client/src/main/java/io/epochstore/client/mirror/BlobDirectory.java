@@ -89,8 +89,12 @@ public final class BlobDirectory extends BlobCollection {
         return new BlobDirectory(root);
     }
 
-    /** As {@link #openDirectory}, but first initializes an absent or empty directory. */
+    /** As {@link #openDirectory}, but first initializes an absent or empty directory, unless its disk is not mounted. */
     public static BlobDirectory createDirectory(Path root) throws IOException {
+        if (!Files.exists(root.resolve(MARKER_NAME))) {
+            MountTable.checkMounted(
+                    LocalFiles.resolveRealPath(root), MountTable.CONFIGURED_MOUNTS, MountTable.PRESENT_MOUNTS);
+        }
         if (!Files.isDirectory(root)) {
             Files.createDirectories(root);
             Files.setPosixFilePermissions(root, DIRECTORY_PERMISSIONS);
@@ -191,6 +195,9 @@ public final class BlobDirectory extends BlobCollection {
         preparedDirectories.clear();
         readPurgedDigests(tracker);
         try (BackupIndex index = new BackupIndex(root)) {
+            if (!index.exists()) {
+                tracker.addNotice("%s has no index of an earlier backup".formatted(root));
+            }
             rereads = new RereadPolicy(
                     index.getRereadPrefix(),
                     index.exists() ? Files.getLastModifiedTime(root.resolve(BackupIndex.FILE_NAME)) : null);

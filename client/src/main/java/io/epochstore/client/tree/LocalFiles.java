@@ -22,7 +22,7 @@ public final class LocalFiles {
     private LocalFiles() {}
 
     /** Resolves the links of {@code path}, whose last components may be absent. */
-    static Path resolveRealPath(Path path) throws IOException {
+    public static Path resolveRealPath(Path path) throws IOException {
         Path absolutePath = path.toAbsolutePath();
         Path parent = absolutePath.getParent();
         if (parent == null || Files.exists(absolutePath)) {
