@@ -103,13 +103,9 @@ A bug of admission: [confirmation-outlasts-fullness](bugs/confirmation-outlasts-
 
 A bug of the store: [unread-repair-supersedes-claim-record](bugs/unread-repair-supersedes-claim-record.md).
 
-## Seed 24004972: a stale summary hides a moved copy (open)
+## Seed 24004972: a stale summary hides a moved copy
 
-This and the next were the only failures of 30,000 new seeds at `9703f58f`.
-
-`READABLE`. A node lost power, and restarted during read errors that ended at once. It found the summary of a segment whose file was gone, and could not read the next segment, which by the checker held the intact record, probably from a compaction.
-So the copy counted as damaged, and the node answered `DAMAGED_COPY` for at least 0.5 s. A read starts a rescan only for a missing copy, and the restorer attaches content without a write only to such a copy.
-With that one check disabled, the seed passes every other invariant. Treating a copy whose segment file is gone as missing should fix it, and was not tried.
+One of two failures in 30,000 new seeds at `9703f58f`: [stale-summary-hides-relocated-copy](bugs/stale-summary-hides-relocated-copy.md).
 
 ## Seed 24024793: a relabel without a blocker
 

@@ -136,6 +136,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Failure detection
 
+- [stalled-scrub-keeps-node-healthy](stalled-scrub-keeps-node-healthy.md)
 - [crash-looping-node-stays-up](crash-looping-node-stays-up.md)
 - [lagging-member-fails-node-early](lagging-member-fails-node-early.md)
 - [leader-host-firewall-stops-writes](leader-host-firewall-stops-writes.md)
@@ -233,6 +234,14 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 ## Store, space, sync and repair
 
 - [full-cluster-cannot-be-marked](full-cluster-cannot-be-marked.md)
+- [bad-sector-in-mirror-stops-writes](bad-sector-in-mirror-stops-writes.md)
+- [bad-sector-in-summary-prevents-start](bad-sector-in-summary-prevents-start.md)
+- [purge-on-full-disk-stops-reclamation](purge-on-full-disk-stops-reclamation.md)
+- [purge-doubles-disk-usage](purge-doubles-disk-usage.md)
+- [purge-misses-record-with-corrupt-header](purge-misses-record-with-corrupt-header.md)
+- [purge-misses-queued-relocation](purge-misses-queued-relocation.md)
+- [stale-summary-hides-relocated-copy](stale-summary-hides-relocated-copy.md)
+- [purge-discards-copy-with-unread-claim](purge-discards-copy-with-unread-claim.md)
 - [aborted-uploads-leave-staged-files](aborted-uploads-leave-staged-files.md)
 - [checkpoint-loss-is-reported-twice](checkpoint-loss-is-reported-twice.md)
 - [closed-gate-keeps-one-copy](closed-gate-keeps-one-copy.md)

@@ -46,6 +46,7 @@ final class BlobVerifier {
 
     private final StoreContext context;
     private final LossDeclarations declarations;
+    private final ReadWatchdog watchdog;
     private final Executor executor;
     private final IntSupplier maxRunningCount;
     private final int queueDepth;
@@ -61,6 +62,7 @@ final class BlobVerifier {
     private BlobVerifier(
             StoreContext context,
             LossDeclarations declarations,
+            ReadWatchdog watchdog,
             Executor executor,
             IntSupplier maxRunningCount,
             int queueDepth) {
@@ -69,19 +71,26 @@ final class BlobVerifier {
         this.maxRunningCount = maxRunningCount;
         this.context = context;
         this.declarations = declarations;
+        this.watchdog = watchdog;
     }
 
     /** Returns a verifier for the requests that a client waits for. */
-    static BlobVerifier createForClients(StoreContext context, LossDeclarations declarations) {
+    static BlobVerifier createForClients(StoreContext context, LossDeclarations declarations, ReadWatchdog watchdog) {
         return new BlobVerifier(
-                context, declarations, context.executors().read(), () -> MAX_CLIENT_TASKS, CLIENT_QUEUE_DEPTH);
+                context,
+                declarations,
+                watchdog,
+                context.executors().read(),
+                () -> MAX_CLIENT_TASKS,
+                CLIENT_QUEUE_DEPTH);
     }
 
     /**
      * Returns a verifier that yields to small writes: it then runs one task at a time, and starts it only between two commits. So it
      * slows down as soon as commits do. See {@code journal/device-operations.md}.
      */
-    static BlobVerifier createForBulk(StoreContext context, LossDeclarations declarations, CommitQueue commits) {
+    static BlobVerifier createForBulk(
+            StoreContext context, LossDeclarations declarations, ReadWatchdog watchdog, CommitQueue commits) {
         IntSupplier maxTaskCount = () -> {
             if (!context.tasks().getUploadScheduler().hasSmallWrites()) {
                 return MAX_BULK_TASKS;
@@ -89,12 +98,17 @@ final class BlobVerifier {
             return commits.isBatchRunning() ? 0 : 1;
         };
         var verifier = new BlobVerifier(
-                context, declarations, context.executors().verify(), maxTaskCount, Verification.BULK_QUEUE_DEPTH);
+                context,
+                declarations,
+                watchdog,
+                context.executors().verify(),
+                maxTaskCount,
+                Verification.BULK_QUEUE_DEPTH);
         commits.setBatchEndListener(verifier::startReads);
         return verifier;
     }
 
-    /** Sets the action that precedes the verification of a missing copy. It may find the content, and then runs its argument. */
+    /** Sets the action that precedes the verification of a missing or damaged copy. It may find the content, and then runs its argument. */
     void setRescanAction(Consumer<Runnable> action) {
         rescanAction = action;
     }
@@ -118,7 +132,9 @@ final class BlobVerifier {
     /** As {@link #verifyBlob}, but the read may wait for {@link #startReads}. */
     void enqueueRequest(Digest digest, boolean acceptsTags, Consumer<CopyState> callback) {
         Copy copy = context.index().findCopy(digest);
-        if (copy == null || !copy.isMissing() || callbackCount >= MAX_CALLBACK_COUNT) {
+        if (copy == null
+                || !(copy.isMissing() || context.index().isDamaged(copy))
+                || callbackCount >= MAX_CALLBACK_COUNT) {
             enqueueCopy(copy, acceptsTags, callback);
             return;
         }
@@ -193,8 +209,10 @@ final class BlobVerifier {
         List<Verification> verifications =
                 batch.stream().map(this::getOrCreateVerification).toList();
         runningCount++;
+        Object watchdogKey = watchdog.recordVerification(batch.getFirst().copy);
         context.tasks()
                 .submit(executor, () -> Verification.verifyNextChunks(context.disk(), verifications, queueDepth), _ -> {
+                    watchdog.recordCompletion(watchdogKey);
                     for (int index = 0; index < batch.size(); index++) {
                         if (verifications.get(index).isDone()) {
                             completeRequest(batch.get(index), applyResult(verifications.get(index)));

@@ -313,6 +313,8 @@ final class CommitQueue {
         }
         if (write.source instanceof Write.Relocation(var _, Copy original)) {
             if (!context.index().isIndexed(original)) {
+                // The purge has searched only the segments that had the blob then.
+                target.segment.hasPurgedRecord |= context.isPurged(record.digest());
                 return;
             }
             context.index().relocateRecord(record);

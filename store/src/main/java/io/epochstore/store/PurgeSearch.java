@@ -21,6 +21,10 @@ final class PurgeSearch {
 
     void restart() {
         pendingSegments.addAll(context.segments().listSegments());
+        // An earlier purge's erasure has left these in place.
+        pendingSegments.stream()
+                .filter(segment -> segment.hasPurgedRecord && segment.hasUnclaimedContent)
+                .forEach(context.segments()::markDirty);
     }
 
     /** Whether the search waits for {@code segment}, which it can read only once that is sealed. */
@@ -50,13 +54,13 @@ final class PurgeSearch {
             }
             onDone.run();
         };
-        // A segment that cannot be searched is compacted, unless that could destroy content whose claim is unread.
+        // A segment that cannot be searched is compacted.
         context.tasks()
                 .submit(
                         context.executors().background(),
                         () -> mayHavePurgedBlob(segment.id, cutoffs),
                         completion,
-                        _ -> completion.accept(!segment.hasUnclaimedContent));
+                        _ -> completion.accept(true));
     }
 
     private boolean mayHavePurgedBlob(int segmentId, Cutoffs cutoffs) throws IOException {

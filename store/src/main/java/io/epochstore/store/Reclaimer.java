@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +34,9 @@ final class Reclaimer {
 
     private static final long REVIEW_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
     private static final double LOW_SPACE_COMPACTION_THRESHOLD = 0.04;
+
+    /** Read errors that last this long count as permanent. A nearly full disk then frees the content that their claims may have needed. */
+    private static final long MAX_UNREAD_CLAIM_NANOS = TimeUnit.MINUTES.toNanos(10);
 
     /** Each restart, and many a release, seals a segment early. Every segment that is read takes a file descriptor. */
     private static final int MAX_SMALL_SEGMENT_COUNT = 6;
@@ -73,6 +75,7 @@ final class Reclaimer {
     /** The removals that {@link #scanForPurges} has yet to visit, newest first. None of them is freed meanwhile. */
     private final Deque<Removal> purgeScans = new ArrayDeque<>();
 
+    private final long startNanos;
     private long removedBytes;
     private long burstStartNanos;
     private long lastRemovalNanos;
@@ -88,6 +91,7 @@ final class Reclaimer {
         pacer = new ReclaimPacer(context, checkpointSaver);
         purgeSearch = new PurgeSearch(context);
         lastRemovalNanos = context.loop().readNanos();
+        startNanos = lastRemovalNanos;
         burstStartNanos = lastRemovalNanos;
         lastReviewNanos = lastRemovalNanos;
     }
@@ -97,7 +101,7 @@ final class Reclaimer {
         extendBurst();
     }
 
-    /** Keeps {@code files} until {@link #releaseUnclaimedContent}, a purge of one of them, or a lack of space. */
+    /** Keeps {@code files} until {@link #releaseUnclaimedContent}, except the purged ones. */
     void addUnclaimedFiles(Garbage files) {
         unclaimedFiles.add(files);
     }
@@ -138,6 +142,8 @@ final class Reclaimer {
             removal.purgeScanIndex = removal.nextIndex;
             purgeScans.addFirst(removal);
         }
+        unclaimedFiles.forEach(
+                files -> purgeScans.add(new Removal(files, context.index().getRemovalVersion())));
         pacer.setUrgent(true);
     }
 
@@ -154,17 +160,10 @@ final class Reclaimer {
         pacer.sampleWriteRate();
         hasEndedEntries = context.index().countEndedEntries() > MAX_ENDED_ENTRY_COUNT;
         collectGarbage();
-        if (context.space().isLow()) {
+        long nowNanos = context.loop().readNanos();
+        if (context.space().isLow() && nowNanos - startNanos >= MAX_UNREAD_CLAIM_NANOS) {
             releaseUnclaimedContent();
         }
-        List<Garbage> purgedFiles =
-                unclaimedFiles.stream().filter(this::hasPurgedCopy).toList();
-        purgedFiles.forEach(this::addReleasedRecords);
-        unclaimedFiles.removeAll(purgedFiles);
-        if (!purgedFiles.isEmpty()) {
-            prioritizePurges();
-        }
-        long nowNanos = context.loop().readNanos();
         if (nowNanos - lastReviewNanos >= REVIEW_INTERVAL_NANOS) {
             // Finds the segments whose compaction failed, or that a lower threshold now includes.
             lastReviewNanos = nowNanos;
@@ -179,17 +178,12 @@ final class Reclaimer {
         }
         if (!isRunning
                 && (!removals.isEmpty()
+                        || !purgeScans.isEmpty()
                         || purgeSearch.hasStep()
                         || context.segments().peekDirtySegment() != null)) {
             isRunning = true;
             pacer.scheduleFirstStep(this::runJob);
         }
-    }
-
-    private boolean hasPurgedCopy(Garbage garbage) {
-        return IntStream.range(0, garbage.getLength())
-                .mapToObj(garbage::findCopyAt)
-                .anyMatch(copy -> copy != null && context.isPurged(copy.digest()));
     }
 
     /** Keeps the largest small segments, half of the limit, so that a merge writes little and is not repeated at each seal. */
@@ -251,7 +245,9 @@ final class Reclaimer {
             }
         } else {
             context.segments().markClean(segment);
-            if (!segment.isSealed || segment.isRetained()) {
+            if (segment.hasPurgedRecord && segment.hasUnclaimedContent && !segment.hasUnreadPages) {
+                new PurgeErasure(context, pacer, segment, this::runJob).start();
+            } else if (!segment.isSealed || segment.isRetained()) {
                 // Sealing, the end of its retention, or the next recovery marks it dirty again.
                 pacer.scheduleStep(0, this::runJob);
             } else if (segment.liveBytes == 0) {

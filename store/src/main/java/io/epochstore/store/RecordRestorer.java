@@ -169,11 +169,20 @@ final class RecordRestorer {
         }
     }
 
-    /** Makes a verified record the copy of claims that have none. This needs no write, and so succeeds on a full disk. */
+    /** Makes a verified record the copy of claims that have none, or only the damaged original of its relocation. This needs no write, and so succeeds on a full disk. */
     private void attachContent(Copy copy) {
         Copy indexed = index.findCopy(copy.digest());
-        if (indexed != null && indexed.isMissing() && !index.isDropped(copy)) {
+        if (indexed == null || index.isDropped(copy)) {
+            return;
+        }
+        boolean isRelocation = index.isDamaged(indexed)
+                && indexed.sequence() == copy.sequence()
+                && indexed.segmentId() < copy.segmentId();
+        if (indexed.isMissing() || isRelocation) {
             index.relocateRecord(copy);
+            if (isRelocation) {
+                context.segments().recordGarbage(indexed);
+            }
             context.segments().getSegment(copy.segmentId()).addLiveRecord(copy);
             context.clearDamage(copy);
             declarations.exemptCopy(copy.digest());

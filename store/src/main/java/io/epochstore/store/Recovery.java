@@ -1,6 +1,5 @@
 package io.epochstore.store;
 
-import io.epochstore.core.Digest;
 import io.epochstore.core.disk.DescriptorLimitException;
 import io.epochstore.core.disk.Disk;
 import io.epochstore.core.disk.DiskFile;
@@ -11,6 +10,7 @@ import io.epochstore.store.format.Copy;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.format.Identity;
 import io.epochstore.store.format.RecordFormat;
+import io.epochstore.store.format.RemovedDigests;
 import io.epochstore.store.format.SegmentScanner;
 import io.epochstore.store.format.SegmentSummary;
 import io.epochstore.store.index.BlobIndex;
@@ -66,9 +66,6 @@ final class Recovery {
     private final Set<Integer> unopenedSegmentIds = new HashSet<>();
     private final Map<Integer, BitSet> unreadPages = new TreeMap<>();
 
-    private final Map<Digest, Long> purgeCutoffs;
-    private final Set<Integer> purgedSegmentIds = new HashSet<>();
-
     /** A record with a lower sequence was durable, and so may have been acknowledged. */
     private final long durableSequenceLimit;
 
@@ -79,7 +76,6 @@ final class Recovery {
         this.disk = disk;
         format = new RecordFormat(identity.secret());
         hasCheckpoint = checkpoint != null;
-        purgeCutoffs = checkpoint == null ? Map.of() : checkpoint.cutoffs().byDigest();
         space = new SpaceAccount(options);
         commitRange = CommitRange.load(disk);
         // Without a checkpoint, a punched record cannot be told from a damaged one. All partitions are lost then.
@@ -126,10 +122,7 @@ final class Recovery {
         });
         for (Segment segment : segments.listSegments()) {
             boolean hasUnindexedRecord = segment.liveBytes < summarizedBytes.getOrDefault(segment.id, 0L);
-            segment.hasUnclaimedContent = hasUnindexedRecord
-                    && mayHaveClaimRecords
-                    && !unreadPages.isEmpty()
-                    && !purgedSegmentIds.contains(segment.id);
+            segment.hasUnclaimedContent = hasUnindexedRecord && mayHaveClaimRecords && !unreadPages.isEmpty();
             if (segment.liveBytes == 0 || hasUnindexedRecord) {
                 segments.markDirty(segment);
             }
@@ -167,9 +160,6 @@ final class Recovery {
             Copy copy = summary.getCopy(index);
             builder.addRecord(copy, summary.getClaim(index));
             byteCount += copy.getDiskBytes();
-            if (!purgeCutoffs.isEmpty() && purgeCutoffs.containsKey(copy.digest())) {
-                purgedSegmentIds.add(segment.id);
-            }
             segment.addPadding(copy, endOffset);
             endOffset = copy.getEndOffset();
         }
@@ -185,6 +175,7 @@ final class Recovery {
         for (Copy copy : scan.corruptCopies()) {
             scanFailures.put(copy, copy.sequence() < durableSequenceLimit ? Condition.DAMAGED : Condition.TORN);
         }
+        boolean isRecorded = !scan.hasUnknownBytes() || RemovedDigests.tryAppendUnknownDigest(disk, segment.id);
         if (!scan.isComplete()) {
             LOG.warn(
                     "segment={} has unreadable pages; they are retried, and it is kept whole until a start reads them",
@@ -193,7 +184,7 @@ final class Recovery {
             unreadPages.put(segment.id, scan.unreadablePages());
             hasUnreadTail = true;
             builder.reserveSequences(file.getSize() / RecordFormat.HEADER_BYTES);
-        } else if (scan.corruptCopies().isEmpty() && !hasUnreadTail) {
+        } else if (scan.corruptCopies().isEmpty() && !hasUnreadTail && isRecorded) {
             scan.summary().save(disk);
         } else {
             // A summary would hide the failures. The cleanup writes it once a checkpoint has recorded them.

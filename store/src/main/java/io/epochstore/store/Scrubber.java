@@ -30,6 +30,7 @@ final class Scrubber {
 
     private final StoreContext context;
     private final BlobVerifier verifier;
+    private final ReadWatchdog watchdog;
     private final VerificationHistory history;
 
     /** What the present step has read in part, or must read again. */
@@ -60,7 +61,13 @@ final class Scrubber {
     /** An earlier pass has hashed the copies below this sequence. Until then, a tag may be that of content that was wrong in memory. */
     private long hashedSequenceLimit;
 
-    Scrubber(StoreContext context, BlobVerifier verifier, VerificationHistory history, Position position) {
+    Scrubber(
+            StoreContext context,
+            BlobVerifier verifier,
+            VerificationHistory history,
+            ReadWatchdog watchdog,
+            Position position) {
+        this.watchdog = watchdog;
         this.history = history;
         this.context = context;
         this.verifier = verifier;
@@ -149,12 +156,16 @@ final class Scrubber {
             return;
         }
         long startNanos = context.loop().readNanos();
+        Object watchdogKey = watchdog.recordVerification(verifications.getFirst().copy);
         context.tasks()
                 .submit(
                         context.executors().background(),
                         () -> Verification.verifyNextChunks(
                                 context.disk(), verifications, Verification.BULK_QUEUE_DEPTH),
-                        verified -> completeStep(verified, startNanos));
+                        verified -> {
+                            watchdog.recordCompletion(watchdogKey);
+                            completeStep(verified, startNanos);
+                        });
     }
 
     private void completeStep(List<Verification> verifications, long startNanos) {

@@ -40,6 +40,9 @@ final class Segment {
     /** Whether it has records that recovery did not index, while a claim on one of them may be in an unread page. */
     boolean hasUnclaimedContent;
 
+    /** The number of purged digests at its last {@link PurgeErasure}. */
+    int erasedPurgeCount;
+
     Segment(int id) {
         this.id = id;
     }
@@ -73,9 +76,9 @@ final class Segment {
         liveCount--;
     }
 
-    /** Whether it must not be reclaimed, since records that the index lacks may be live. A purge overrides a mere possibility. */
+    /** Whether it must not be reclaimed, since records that the index lacks may be live. */
     boolean isRetained() {
-        return hasUnreadPages || (hasUnclaimedContent && !hasPurgedRecord);
+        return hasUnreadPages || hasUnclaimedContent;
     }
 
     long getAllocatedBytes() {

@@ -65,6 +65,7 @@ final class SegmentCleanup {
     private boolean hasGapNewGarbage;
     private boolean hasDeadClaimRecord;
     private volatile boolean isScanned;
+    private volatile boolean hasUnknownBytes;
     private volatile boolean canPunch = true;
 
     SegmentCleanup(
@@ -96,10 +97,12 @@ final class SegmentCleanup {
         try (DiskFile file = context.disk().openFile(fileName)) {
             SegmentSummary summary = SegmentSummary.load(context.disk(), segment.id);
             isScanned = summary == null;
-            return summary != null
-                    ? summary
-                    : SegmentScanner.scanSegment(file, segment.id, context.format())
-                            .summary();
+            if (summary != null) {
+                return summary;
+            }
+            SegmentScanner.Result scan = SegmentScanner.scanSegment(file, segment.id, context.format());
+            hasUnknownBytes = scan.hasUnknownBytes();
+            return scan.summary();
         }
     }
 
@@ -300,6 +303,9 @@ final class SegmentCleanup {
                 }
             } catch (DiskFullException e) {
                 return; // The old summary still names them.
+            }
+            if (hasUnknownBytes && !RemovedDigests.tryAppendUnknownDigest(context.disk(), segment.id)) {
+                return;
             }
             SegmentSummary summary = new SegmentSummary(segment.id, holeBytes);
             summarizedRecords.forEach(record -> summary.addRecord(record.copy(), record.claim()));

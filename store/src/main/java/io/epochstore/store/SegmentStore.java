@@ -89,10 +89,12 @@ public final class SegmentStore implements BlobStore {
         Identity identity = storedIdentity.identity();
         storeId = identity.storeId();
 
-        MirroredFile metadataFile = new MirroredFile(disk, FileNames.METADATA);
+        // By default 256 KiB, which holds all purges of a cluster's life.
+        int reservedBytes = options.segmentBytes() / 1024;
+        MirroredFile metadataFile = new MirroredFile(disk, FileNames.METADATA, reservedBytes);
         recoveredMetadata = Objects.requireNonNullElse(metadataFile.load(), new byte[0]);
         metadata = recoveredMetadata;
-        MirroredFile checkpointFile = new MirroredFile(disk, FileNames.CHECKPOINT);
+        MirroredFile checkpointFile = new MirroredFile(disk, FileNames.CHECKPOINT, reservedBytes);
         byte[] checkpointBytes = checkpointFile.load();
         Checkpoint checkpoint = checkpointBytes == null ? null : Checkpoint.decode(checkpointBytes);
         // The two files are saved independently, and a checkpoint in an older format would drop the cutoffs.
@@ -125,17 +127,18 @@ public final class SegmentStore implements BlobStore {
         });
         declarations = new LossDeclarations(index, checkpointSaver, checkpoint);
         handles = new FileHandles(context);
-        verifier = BlobVerifier.createForClients(context, declarations);
-        bulkVerifier = BlobVerifier.createForBulk(context, declarations, commits);
+        readWatchdog = new ReadWatchdog(context);
+        verifier = BlobVerifier.createForClients(context, declarations, readWatchdog);
+        bulkVerifier = BlobVerifier.createForBulk(context, declarations, readWatchdog, commits);
         history = new VerificationHistory(context);
         scrubber = new Scrubber(
                 context,
                 verifier,
                 history,
+                readWatchdog,
                 checkpoint == null
                         ? Scrubber.Position.START
                         : new Scrubber.Position(checkpoint.scrubPartition(), checkpoint.scrubSequence()));
-        readWatchdog = new ReadWatchdog(context);
         reader = new BlobReader(context, handles, verifier, readWatchdog);
         duplicateFilter = new DuplicateFilter(context, verifier, commits, declarations);
         restorer = new RecordRestorer(context, commits, duplicateFilter, declarations);

@@ -58,12 +58,11 @@ final class SegmentTable {
 
     /** A segment without live bytes goes first, since deleting it costs least. */
     void markDirty(Segment segment) {
-        if (segment.hasPurgedRecord) {
-            purgedSegments.add(segment);
-        } else if (segment.liveBytes == 0) {
-            dirtySegments.addFirst(segment);
+        LinkedHashSet<Segment> queue = segment.hasPurgedRecord ? purgedSegments : dirtySegments;
+        if (segment.liveBytes == 0) {
+            queue.addFirst(segment);
         } else {
-            dirtySegments.add(segment);
+            queue.add(segment);
         }
     }
 

@@ -200,8 +200,9 @@ final class LocalStoreTest {
 
     private File findLargestFile() throws IOException {
         try (Stream<Path> paths = Files.walk(directory)) {
-            return paths.filter(Files::isRegularFile)
-                    .map(Path::toFile)
+            return paths.map(Path::toFile)
+                    .filter(file -> file.getName().endsWith(".segment")
+                            || file.getName().endsWith(".blob"))
                     .max(Comparator.comparingLong(File::length))
                     .orElseThrow();
         }

@@ -81,6 +81,19 @@ final class ReadStallTest {
         assertThat(isDiskHealthy()).isTrue();
     }
 
+    @Test
+    void hangingVerificationIsAStallWithoutAnyClientRead() {
+        TestBlob blob = fixture.storeBlob(100);
+        fixture.executorFactory =
+                executor -> new StoreExecutors(executor, readTasks::add, executor, executor, executor, executor);
+        fixture.restart();
+
+        fixture.store.verifyBlob(blob.digest(), _ -> {});
+        fixture.runForSeconds(10);
+
+        assertThat(isDiskHealthy()).isFalse();
+    }
+
     /** The restart closes the segment, so no read is served on the loop. */
     private void submitReads(int size, int readCount) {
         TestBlob blob = fixture.storeBlob(size);

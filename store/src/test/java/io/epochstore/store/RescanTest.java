@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Claim;
 import io.epochstore.core.Limits;
 import io.epochstore.core.LogPosition;
+import io.epochstore.core.disk.DiskFile;
 import io.epochstore.core.map.LostDigest;
 import io.epochstore.store.format.FileNames;
 import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The records in pages that a start could not read return without a restart, unless they were removed meanwhile. */
@@ -165,6 +169,66 @@ final class RescanTest {
         fixture.restart();
         fixture.runForSeconds(60);
         assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"300, false", "300, true", "1048577, false"})
+    void purgeKeepsOtherContentWhoseClaimIsUnread(int size, boolean isRestarted) {
+        TestBlob kept = TestBlob.createRandom(fixture.random, size);
+        TestBlob secret = Stream.generate(() -> TestBlob.createRandom(fixture.random, size))
+                .filter(candidate -> candidate.getPartition() == kept.getPartition())
+                .findFirst()
+                .orElseThrow();
+        fixture.writeBlob(kept, FIRST);
+        fixture.writeBlob(secret, FIRST);
+        // Its claim has ended without being reclaimed, as that of the kept blob has.
+        restartWithUnreadOnlyClaim(kept);
+        assertThat(fixture.listFilesWithBlob(secret)).isNotEmpty();
+
+        fixture.raiseCutoffs(StoreFixture.createPurge(secret.digest(), 100));
+        if (isRestarted) {
+            fixture.restart();
+        }
+        fixture.runForSeconds(10);
+
+        assertThat(fixture.listFilesWithBlob(secret)).isEmpty();
+        clearFaultsAndAwaitRescan();
+        fixture.restart();
+        assertThat(fixture.isReadable(kept)).isTrue();
+    }
+
+    @Test
+    void nearlyFullDiskKeepsContentWhoseClaimIsUnreadForMinutes() {
+        restartWithUnreadOnlyClaim(blob);
+        fixture.disk.setCapacityBytes(fixture.disk.getAllocatedBytes() + (1 << 20));
+
+        fixture.runForSeconds(300);
+        assertThat(fixture.listFilesWithBlob(blob)).isNotEmpty();
+
+        fixture.runForSeconds(300);
+        assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
+    }
+
+    /** The power loss has kept the summary of a compacted segment, and the deletion of the segment itself. */
+    @Test
+    void readFindsTheUnreadRelocationOfADeletedSegment() throws IOException {
+        TestBlob secret = fixture.storeBlob(10);
+        fixture.restart();
+        String summaryName = FileNames.formatSummary(1);
+        ByteBuffer view = fixture.disk.viewDurableBytes(summaryName);
+        byte[] summary = new byte[view.remaining()];
+        view.get(summary);
+        fixture.raiseCutoffs(StoreFixture.createPurge(secret.digest(), 100));
+        fixture.runForSeconds(10);
+        assertThat(fixture.listFilesWithBlob(blob)).containsExactly(FileNames.formatSegment(2));
+        try (DiskFile file = fixture.disk.openOrCreateFile(summaryName)) {
+            file.write(0, summary);
+        }
+        fixture.disk.failReadsOfBlob(blob.digest(), blob.content());
+        fixture.reopen();
+        fixture.disk.clearReadFaults();
+
+        assertThat(fixture.isReadable(blob)).isTrue();
     }
 
     @Test

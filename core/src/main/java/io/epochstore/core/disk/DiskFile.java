@@ -15,6 +15,9 @@ public interface DiskFile extends PositionalReader, Closeable {
     /** The limit of {@link #lendBytes}. */
     int MAX_LENT_BYTES = 3 << 19;
 
+    /** The unit of the page cache. Writing a part of a page first reads it, and so fails on a bad sector. */
+    int PAGE_BYTES = 4096;
+
     long getSize() throws IOException;
 
     /** Returns whether the file is known to have no name anymore. It then stays usable, but only until it is closed. */

@@ -8,6 +8,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,8 @@ public final class MirroredFile {
 
     private final Disk disk;
     private final String name;
+    private final int reservedBytes;
+    private final BitSet unreadableMirrors = new BitSet();
     private long generation;
     /** The mirror to overwrite next. The other is intact, if either is. */
     private int nextMirror;
@@ -34,6 +37,12 @@ public final class MirroredFile {
     private boolean isMirrored;
 
     public MirroredFile(Disk disk, String name) {
+        this(disk, name, 0);
+    }
+
+    /** {@code reservedBytes} is further padding, for a value that can grow by much while the disk is full. */
+    public MirroredFile(Disk disk, String name, int reservedBytes) {
+        this.reservedBytes = reservedBytes;
         this.disk = disk;
         this.name = name;
     }
@@ -93,16 +102,17 @@ public final class MirroredFile {
 
     private void writeMirror(int mirror, byte[] bytes) throws IOException {
         try (DiskFile file = disk.openOrCreateFile(getFileName(mirror))) {
-            file.write(0, bytes);
-            int paddingBytes = MIN_PADDING_BYTES + bytes.length / 4;
-            if (file.getSize() < bytes.length + paddingBytes) {
+            if (unreadableMirrors.get(mirror) || !tryWriteValue(file, bytes)) {
+                // Only a write of its whole page replaces a bad sector, which may also be in the padding.
+                long pageCount = Math.ceilDiv(Math.max(bytes.length, file.getSize()), DiskFile.PAGE_BYTES);
                 try {
-                    file.write(file.getSize(), new byte[2 * paddingBytes]);
+                    file.write(0, Arrays.copyOf(bytes, Math.toIntExact(pageCount * DiskFile.PAGE_BYTES)));
                 } catch (DiskFullException e) {
-                    // The value fits. A later save adds the padding.
+                    file.write(0, bytes);
                 }
             }
             file.sync();
+            unreadableMirrors.clear(mirror);
         }
     }
 
@@ -115,6 +125,7 @@ public final class MirroredFile {
                 bytes = Bytes.readWholeFile(file);
             } catch (IOException e) {
                 readFailures.add(e);
+                unreadableMirrors.set(mirror);
                 return null;
             }
         } catch (NoSuchFileException e) {
@@ -134,5 +145,27 @@ public final class MirroredFile {
 
     private static int computeChecksum(byte[] bytes, int valueLength) {
         return Bytes.computeChecksum(bytes, CHECKSUM_BYTES, PREFIX_BYTES - CHECKSUM_BYTES + valueLength);
+    }
+
+    /** Returns false after an I/O error, such as that of reading a page that is overwritten in part. */
+    private boolean tryWriteValue(DiskFile file, byte[] bytes) throws DiskFullException {
+        boolean hasValue = false;
+        try {
+            file.write(0, bytes);
+            hasValue = true;
+            int paddingBytes = MIN_PADDING_BYTES + bytes.length / 4;
+            if (file.getSize() < bytes.length + paddingBytes + reservedBytes) {
+                file.write(file.getSize(), new byte[2 * paddingBytes + reservedBytes]);
+            }
+            return true;
+        } catch (DiskFullException e) {
+            if (!hasValue) {
+                throw e;
+            }
+            // The value fits. A later save adds the padding.
+            return true;
+        } catch (IOException e) {
+            return false;
+        }
     }
 }

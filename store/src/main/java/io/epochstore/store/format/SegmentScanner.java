@@ -16,16 +16,21 @@ public final class SegmentScanner {
      * @param corruptCopies those whose content is truncated or fails its checksum
      * @param unreadableCopies those whose content cannot be read
      * @param unreadablePages the indexes of the pages that cannot be read, which may have further records
+     * @param hasUnknownBytes whether bytes outside the records are not zero, such as the content after a corrupt header
      */
     public record Result(
-            SegmentSummary summary, List<Copy> corruptCopies, List<Copy> unreadableCopies, BitSet unreadablePages) {
+            SegmentSummary summary,
+            List<Copy> corruptCopies,
+            List<Copy> unreadableCopies,
+            BitSet unreadablePages,
+            boolean hasUnknownBytes) {
         public boolean isComplete() {
             return unreadablePages.isEmpty();
         }
     }
 
     private static final int WINDOW_BYTES = 4 * Limits.CHUNK_BYTES;
-    private static final int PAGE_BYTES = 4096;
+    private static final int PAGE_BYTES = DiskFile.PAGE_BYTES;
 
     /** More suggests a failing controller, whose data should not be reported as lost. */
     private static final int MAX_UNREADABLE_PAGE_COUNT = 64;
@@ -59,10 +64,12 @@ public final class SegmentScanner {
         List<Copy> corruptCopies = new ArrayList<>();
         List<Copy> unreadableCopies = new ArrayList<>();
         long position = 0;
+        boolean hasUnknownBytes = false;
         while (position + RecordFormat.HEADER_BYTES <= size) {
             int headerOffset = loadRange(position, (int) Math.min(RecordFormat.MAX_HEADER_BYTES, size - position));
             RecordFormat.Header header = format.parseHeader(window, headerOffset, segmentId, position);
             if (header == null) {
+                hasUnknownBytes |= window[headerOffset] != 0;
                 position++;
                 continue;
             }
@@ -74,7 +81,11 @@ public final class SegmentScanner {
             }
             position = copy.getEndOffset();
         }
-        return new Result(summary, corruptCopies, unreadableCopies, unreadablePages);
+        for (; position < size; position++) {
+            int offset = loadRange(position, 1);
+            hasUnknownBytes |= window[offset] != 0;
+        }
+        return new Result(summary, corruptCopies, unreadableCopies, unreadablePages, hasUnknownBytes);
     }
 
     private boolean isContentIntact(RecordFormat.Header header, long headerPosition) throws IOException {

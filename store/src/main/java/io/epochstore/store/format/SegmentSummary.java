@@ -88,8 +88,16 @@ public final class SegmentSummary {
         extensionPages.forEach(page -> buffer.put(page.slice(0, Math.min(page.capacity(), buffer.remaining()))));
         buffer.putInt(0, computeChecksum(bytes));
         try (DiskFile file = disk.openOrCreateFile(name)) {
-            file.write(0, bytes);
-            file.truncate(bytes.length);
+            try {
+                file.write(0, bytes);
+                file.truncate(bytes.length);
+            } catch (DiskFullException e) {
+                throw e;
+            } catch (IOException e) {
+                // A partly overwritten page has a bad sector.
+                file.truncate(0);
+                file.write(0, bytes);
+            }
             file.sync();
         } catch (DiskFullException e) {
             disk.deleteFile(name);

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -83,6 +84,7 @@ public final class SimulatedDisk implements Disk {
     private int failingReadCount;
     private int failingSyncCount;
     private int openFileCount;
+    private final Map<String, Integer> latentPositionsByName = new HashMap<>();
     private long writtenBytes;
 
     public SimulatedDisk(RandomGenerator random) {
@@ -168,6 +170,12 @@ public final class SimulatedDisk implements Disk {
     /** Makes every read fail that includes the byte at {@code position}, as a bad sector does. */
     public void failReadsAt(String name, int position) {
         Objects.requireNonNull(files.get(name), name).getUnreadableBytes().set(position);
+    }
+
+    /** As {@link #failReadsAt}, until a write covers the whole page or the file is emptied. A write of a part of the page fails too. */
+    public void addLatentSectorError(String name, int position) {
+        failReadsAt(name, position);
+        latentPositionsByName.put(name, position);
     }
 
     /** Puts a bad sector under each intact copy of a blob. Returns false if there is none. */
@@ -435,6 +443,7 @@ public final class SimulatedDisk implements Disk {
             beginModification();
             ByteBuffer joined = ByteBuffer.allocate(countBytes(parts));
             Arrays.stream(parts).forEach(joined::put);
+            overwriteLatentError(position, position + joined.capacity());
             int length = Math.clamp(getSize() + getFreeBytes() - position, 0, joined.capacity());
             if (length > 0) {
                 inode.modify(new Inode.Write((int) position, Arrays.copyOf(joined.array(), length)));
@@ -459,6 +468,7 @@ public final class SimulatedDisk implements Disk {
         @Override
         public void truncate(long size) throws IOException {
             beginModification();
+            overwriteLatentError(size, Long.MAX_VALUE);
             inode.modify(new Inode.Resize((int) size));
         }
 
@@ -485,6 +495,20 @@ public final class SimulatedDisk implements Disk {
                 isClosed = true;
                 openFileCount--;
             }
+        }
+
+        private void overwriteLatentError(long startPosition, long endPosition) throws IOException {
+            Integer position = latentPositionsByName.get(name);
+            long pageStart = position == null ? 0 : position / PAGE_BYTES * PAGE_BYTES;
+            if (position == null || endPosition <= pageStart || startPosition >= pageStart + PAGE_BYTES) {
+                return;
+            }
+            if (startPosition > pageStart || endPosition < pageStart + PAGE_BYTES) {
+                throw new IOException(
+                        "simulated failure to read the page of file=%s at position=%d".formatted(name, pageStart));
+            }
+            latentPositionsByName.remove(name);
+            inode.getUnreadableBytes().clear(position);
         }
 
         private void beginModification() throws IOException {

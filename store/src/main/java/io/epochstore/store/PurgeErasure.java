@@ -1,0 +1,115 @@
+package io.epochstore.store;
+
+import io.epochstore.core.Limits;
+import io.epochstore.core.disk.DiskFile;
+import io.epochstore.store.format.Copy;
+import io.epochstore.store.format.FileNames;
+import io.epochstore.store.format.SegmentScanner;
+import io.epochstore.store.format.SegmentSummary;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * R8: overwrites the purged blobs of one segment with zeros. A compaction would also destroy its unindexed content, which a claim in an
+ * unread page may need.
+ */
+record PurgeErasure(StoreContext context, ReclaimPacer pacer, Segment segment, Runnable onDone) {
+    private static final Logger LOG = LoggerFactory.getLogger(PurgeErasure.class);
+
+    private record Range(long startOffset, long endOffset) {}
+
+    void start() {
+        int purgeCount = context.index().getCutoffs().byDigest().size();
+        if (segment.erasedPurgeCount == purgeCount) {
+            pacer.scheduleStep(0, onDone);
+            return;
+        }
+        context.tasks()
+                .submit(
+                        context.executors().background(),
+                        this::loadSummary,
+                        summary -> {
+                            List<Range> ranges = listErasedRanges(summary);
+                            pacer.runAfterRemovals(() -> context.tasks()
+                                    .submit(
+                                            context.executors().background(),
+                                            () -> eraseRanges(ranges),
+                                            _ -> {
+                                                segment.erasedPurgeCount = purgeCount;
+                                                pacer.scheduleStep(0, onDone);
+                                            },
+                                            this::handleFailure));
+                        },
+                        this::handleFailure);
+    }
+
+    private SegmentSummary loadSummary() throws IOException {
+        SegmentSummary summary = SegmentSummary.load(context.disk(), segment.id);
+        if (summary != null) {
+            return summary;
+        }
+        try (DiskFile file = context.disk().openFile(FileNames.formatSegment(segment.id))) {
+            SegmentScanner.Result scan = SegmentScanner.scanSegment(file, segment.id, context.format());
+            if (!scan.isComplete() || scan.summary().getCopyCount() < segment.liveCount) {
+                throw new IOException("the scan of segmentId=%d may have missed a record".formatted(segment.id));
+            }
+            return scan.summary();
+        }
+    }
+
+    /** Returns the content of the purged records, and the gaps, which may have the remains of earlier ones. A scan still needs the headers. */
+    private List<Range> listErasedRanges(SegmentSummary summary) {
+        List<Range> ranges = new ArrayList<>();
+        long endOffset = 0;
+        for (int index = 0; index < summary.getCopyCount(); index++) {
+            Copy copy = summary.getCopy(index);
+            if (copy.offset() > endOffset) {
+                ranges.add(new Range(endOffset, copy.offset()));
+            }
+            endOffset = copy.getEndOffset();
+            if (context.isPurged(copy.digest()) && !context.index().isIndexed(copy)) {
+                ranges.add(new Range(
+                        copy.offset() + copy.type().getHeaderBytes(), Math.min(endOffset, segment.sizeBytes)));
+            }
+        }
+        ranges.add(new Range(endOffset, segment.sizeBytes));
+        return ranges;
+    }
+
+    /** Writes only over bytes that are not zero, so that it allocates no hole. Blocks. */
+    private boolean eraseRanges(List<Range> ranges) throws IOException {
+        try (DiskFile file = context.disk().openOrCreateFile(FileNames.formatSegment(segment.id))) {
+            for (Range range : ranges) {
+                for (long offset = range.startOffset; offset < range.endOffset; offset += Limits.CHUNK_BYTES) {
+                    byte[] bytes = new byte[(int) Math.min(Limits.CHUNK_BYTES, range.endOffset - offset)];
+                    file.read(offset, bytes);
+                    erasePages(file, offset, bytes);
+                }
+            }
+            file.sync();
+            return true;
+        }
+    }
+
+    private static void erasePages(DiskFile file, long offset, byte[] bytes) throws IOException {
+        for (int startIndex = 0; startIndex < bytes.length; ) {
+            int endIndex = (int) Math.min(
+                    bytes.length, startIndex + DiskFile.PAGE_BYTES - (offset + startIndex) % DiskFile.PAGE_BYTES);
+            byte[] zeros = new byte[endIndex - startIndex];
+            if (!Arrays.equals(bytes, startIndex, endIndex, zeros, 0, zeros.length)) {
+                file.write(offset + startIndex, zeros);
+            }
+            startIndex = endIndex;
+        }
+    }
+
+    /** The periodic review tries again. */
+    private void handleFailure(IOException failure) {
+        LOG.warn("cannot erase the purged blobs of segment={}: {}", segment.id, failure.toString());
+        pacer.scheduleStep(0, onDone);
+    }
+}
