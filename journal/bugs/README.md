@@ -234,6 +234,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 ## Store, space, sync and repair
 
 - [full-cluster-cannot-be-marked](full-cluster-cannot-be-marked.md)
+- [damaged-record-keeps-purged-blob](damaged-record-keeps-purged-blob.md)
+- [rising-cutoffs-stop-all-writes](rising-cutoffs-stop-all-writes.md)
 - [bad-sector-in-mirror-stops-writes](bad-sector-in-mirror-stops-writes.md)
 - [bad-sector-in-summary-prevents-start](bad-sector-in-summary-prevents-start.md)
 - [purge-on-full-disk-stops-reclamation](purge-on-full-disk-stops-reclamation.md)

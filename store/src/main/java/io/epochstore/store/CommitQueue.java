@@ -109,6 +109,7 @@ final class CommitQueue {
         Write write = new Write(
                 original.digest(), content.header().claim(), original.size(), new Write.Relocation(content, original));
         acceptWrite(write, callback);
+        write.cutoffVersion = context.index().getCutoffVersion();
         queue.add(write);
         requestBatch();
     }
@@ -217,6 +218,7 @@ final class CommitQueue {
     private void enqueueWrite(Write write) {
         Write derived = pendingWrites.chooseClaim(write);
         queuedBytes += derived == null ? 0 : derived.getQueuedBytes();
+        write.cutoffVersion = context.index().getCutoffVersion();
         queue.add(write);
     }
 
@@ -281,7 +283,8 @@ final class CommitQueue {
 
     /** Recovery must not see a record without the activation, the cutoffs and the release that preceded it. */
     private boolean mustWaitForCheckpoint(Write write) {
-        return !checkpointSaver.isSaved(context.index().getWriteBarrierVersion(write.digest));
+        return !checkpointSaver.isSaved(
+                Math.max(write.cutoffVersion, context.index().getWriteBarrierVersion(write.digest)));
     }
 
     private void completeBatch(Batch batch, ActiveSegment target, WriteResult batchResult) {

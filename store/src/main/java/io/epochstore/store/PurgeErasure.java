@@ -14,8 +14,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * R8: overwrites the purged blobs of one segment with zeros. A compaction would also destroy its unindexed content, which a claim in an
- * unread page may need.
+ * R8: overwrites the purged blobs of one segment with zeros, if it cannot be compacted: it has a damaged copy, or
+ * unindexed content that a claim in an unread page may need.
  */
 record PurgeErasure(StoreContext context, ReclaimPacer pacer, Segment segment, Runnable onDone) {
     private static final Logger LOG = LoggerFactory.getLogger(PurgeErasure.class);

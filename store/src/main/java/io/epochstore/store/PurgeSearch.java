@@ -23,7 +23,7 @@ final class PurgeSearch {
         pendingSegments.addAll(context.segments().listSegments());
         // An earlier purge's erasure has left these in place.
         pendingSegments.stream()
-                .filter(segment -> segment.hasPurgedRecord && segment.hasUnclaimedContent)
+                .filter(segment -> segment.hasPurgedRecord && segment.erasedPurgeCount > 0)
                 .forEach(context.segments()::markDirty);
     }
 

@@ -64,6 +64,7 @@ final class SegmentCleanup {
 
     private boolean hasGapNewGarbage;
     private boolean hasDeadClaimRecord;
+    private boolean hasDamagedRecord;
     private volatile boolean isScanned;
     private volatile boolean hasUnknownBytes;
     private volatile boolean canPunch = true;
@@ -193,7 +194,12 @@ final class SegmentCleanup {
     /** Moves the live records from {@code startIndex} on, and runs {@code fallback} if any stays. */
     private void relocateRecords(int startIndex, Runnable fallback) {
         if (startIndex == liveRecords.size()) {
-            (segment.liveBytes == 0 ? onDone : fallback).run();
+            if (segment.liveBytes > 0 && segment.hasPurgedRecord && hasDamagedRecord) {
+                // The segment stays until the damaged copy is repaired or released, which can take days.
+                new PurgeErasure(context, pacer, segment, fallback).start();
+            } else {
+                (segment.liveBytes == 0 ? onDone : fallback).run();
+            }
             return;
         }
         int startOffset = liveRecords.get(startIndex).copy().offset();
@@ -259,7 +265,7 @@ final class SegmentCleanup {
             Copy copy = copies.get(index);
             RecordFormat.Content content = contents.get(index).orElse(null);
             if (content == null) {
-                context.reportDamage(copy, 0, "compaction found it corrupt or unreadable");
+                hasDamagedRecord |= context.reportDamage(copy, 0, "compaction found it corrupt or unreadable");
             } else if (context.index().isIndexed(copy)) {
                 commits.submitRelocation(copy, content, results::add);
             }

@@ -44,6 +44,9 @@ final class Write {
 
     WriteFences.@Nullable Group fenceGroup;
 
+    /** The cutoffs when it was queued. Later ones are concurrent with it, as with a running batch. */
+    long cutoffVersion;
+
     /** The space that was reserved for it. */
     long reservedBytes;
 

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -150,6 +151,26 @@ final class CutoffTest {
 
         assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
         assertThat(neighbors).allMatch(fixture::isReadable);
+    }
+
+    @Test
+    void cutoffsThatRiseFasterThanACheckpointIsSavedStopNoWrite() {
+        fixture.executorFactory = executor -> new StoreExecutors(
+                executor,
+                executor,
+                executor,
+                executor,
+                executor,
+                task -> fixture.loop.schedule(Duration.ofMillis(300).toNanos(), task));
+        fixture.restart();
+        fixture.enableClaims();
+        var cutoff = new AtomicLong(1000);
+        fixture.loop.scheduleRepeating(
+                Duration.ofMillis(100).toNanos(),
+                () -> fixture.store.raiseCutoffs(StoreFixture.createCutoff(999, cutoff.incrementAndGet()), _ -> {}));
+        fixture.runForSeconds(1);
+
+        assertThat(fixture.writeBlob(blob, OTHER)).isEqualTo(WriteResult.OK);
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.epochstore.core.Cutoffs;
 import io.epochstore.core.Digest;
 import io.epochstore.core.map.NamespaceTable;
+import io.epochstore.store.index.CopyState;
 import io.epochstore.testkit.disk.SimulatedDisk;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -97,6 +98,21 @@ final class PurgeTest {
 
         assertThat(hasContent(secret)).isFalse();
         assertThat(others).allMatch(fixture::isReadable);
+    }
+
+    @Test
+    void erasesABlobBesideACopyThatIsNeverRepaired() {
+        fixture.enableClaims();
+        List<TestBlob> blobs = fixture.storeBlobs(3, 300);
+        fixture.corruptBlob(blobs.get(1), SimulatedDisk.RecordPart.CONTENT);
+
+        purgeDigests(List.of(blobs.getFirst().digest()));
+        fixture.runForSeconds(60);
+
+        assertThat(hasContent(blobs.getFirst())).isFalse();
+        fixture.restartAfterPowerLoss();
+        assertThat(fixture.getCopyState(blobs.get(1))).isEqualTo(CopyState.DAMAGED);
+        assertThat(fixture.isReadable(blobs.getLast())).isTrue();
     }
 
     @Test

@@ -52,9 +52,13 @@ public final class CutoffApplier {
                 cutoffsByNamespace.put(namespace.id(), namespace.cutoff());
             }
         }
+        // A later table may have arrived by the time that this one is durable.
+        ClusterMap ledgerMap = context.view().findLedgerMap();
+        long epoch = ledgerMap != null && ledgerMap.namespaces().equals(table) ? ledgerMap.epoch() : 0;
         context.store().raiseCutoffs(new Cutoffs(cutoffsByNamespace, table.purgeEpochs()), result -> {
             if (result == WriteResult.OK) {
                 durableTable = table;
+                appliedEpoch = Math.max(appliedEpoch, epoch);
                 durabilityListener.run();
             } else if (table.equals(appliedTable)) {
                 context.loop().schedule(RETRY_NANOS, () -> retryIfCurrent(table));

@@ -203,6 +203,19 @@ class ClaimTest extends SyncTestBase {
         assertThat(getCopyState(0)).isEqualTo(CopyState.ABSENT);
     }
 
+    @Test
+    void heartbeatReportsAPurgeWhileLaterOnesKeepArriving() {
+        diskLatency = Duration.ofMillis(300);
+        long firstPurgeEpoch = ledger.getEpoch() + 1;
+
+        for (int index = 0; index < 60; index++) {
+            ledger.publishPurge(Digest.compute(new byte[] {(byte) index}));
+            scheduler.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(getHeartbeat(0).appliedEpoch()).isGreaterThanOrEqualTo(firstPurgeEpoch);
+    }
+
     /** The newer table becomes durable between the failed save of the purges and its retry, which is due after 1 s. */
     @Test
     void heartbeatReportsANewerTableDespiteThePendingRetryOfAnOlderOne() {

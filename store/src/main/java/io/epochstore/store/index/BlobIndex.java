@@ -45,6 +45,7 @@ public final class BlobIndex {
     private long version;
     private long savedVersion;
     private long writeBarrierVersion;
+    private long cutoffVersion;
     private long removalVersion;
     private long removalCount;
     private long addedBytes;
@@ -232,7 +233,8 @@ public final class BlobIndex {
         }
         claims.setCutoffs(merged);
         // A later copy replaces one whose claims have ended without taking them over, so recovery must not revive them.
-        removalVersion = raiseWriteBarrier();
+        cutoffVersion = ++version;
+        removalVersion = cutoffVersion;
         removalCount++;
         for (Partition partition : partitions.values()) {
             partition.totals.applyCutoffs();
@@ -459,6 +461,11 @@ public final class BlobIndex {
     /** Returns the version of the last removal, which must be durable before the space of its copies is reclaimed. */
     public long getRemovalVersion() {
         return removalVersion;
+    }
+
+    /** Returns the version of the last cutoffs, which must be durable before a record that was chosen under them is written. */
+    public long getCutoffVersion() {
+        return cutoffVersion;
     }
 
     /** Returns the version that must be durable before {@code digest} is written: the last barrier and release. */
