@@ -41,7 +41,8 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [ledger-recovery](ledger-recovery.md) | A recovery resumes the newest map that any node holds | **The backup's placement (false "not found")**; a rebuild from scans; recovering members separately |
 | [disk-and-ledger-faults](disk-and-ledger-faults.md) | Recovery adds each partition's holders as previous sets; faults on loop devices | **Counting a member that has not caught up**; a durable map before each acknowledgment; fault switches in the product |
 | [expiry-hold](expiry-hold.md) | Ticks hold the periods while some partition cannot renew; in a full cluster, previous sets renew without acknowledging | **Holding for a missing cover or for full disks; acknowledgments by ended sets**; rotating the sets |
-| [retention-ledger](retention-ledger.md) | Periods count in numbered ticks, outside the map; usage is the nodes' sum over the mean number of copies | **The wall clock; a period from before its fence; dividing by the reported blob counts**; evicting old purges; an undo period fixed at the request |
+| [usage-weights](usage-weights.md) | The complete members of a partition share one weight in a namespace's usage, and quota flags follow bounds | **One mean number of copies for all namespaces**; one reporter for each partition |
+| [retention-ledger](retention-ledger.md) | Periods count in numbered ticks, outside the map | **The wall clock; a period from before its fence; dividing by the reported blob counts**; evicting old purges; an undo period fixed at the request |
 | [year-of-history](year-of-history.md) | The state keeps 4,096 history entries, and members archive the rest | Keeping all in the state |
 
 ## Versions

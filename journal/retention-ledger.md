@@ -65,7 +65,7 @@ the partition count. Three divisors were considered:
 | The nodes' blob counts over the highest count of each partition | Nodes report at different times. Beside a namespace that is filling, an idle one would show up to three times its size, and could be flagged as over its quota. Not built |
 | 3 for each settled partition that exactly its members report, and that ratio only for the others | Chosen. Exact in a settled cluster, and within 1% with a drained node or two silent ones of 8, for evenly spread blobs |
 
-The API says which case applies, and gives no count if no holder of some partition has reported. Reports trail by up to 2.5 s, so a dry run directly after a
+That divisor failed for namespaces of different ages, and [weights](usage-weights.md) have replaced it. The API says which case applies, and gives no count if no holder of some partition has reported. Reports trail by up to 2.5 s, so a dry run directly after a
 write would have promised to end too few blobs. One that ends blobs therefore waits 3 s before it counts.
 
 ## What deletion broke elsewhere

@@ -93,6 +93,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Operations and the admin API
 
+- [repeated-key-refused-after-512-operations](repeated-key-refused-after-512-operations.md)
 - [lagging-node-stalls-safety-check](lagging-node-stalls-safety-check.md)
 - [relabel-has-no-blocker](relabel-has-no-blocker.md)
 - [add-done-during-held-return](add-done-during-held-return.md)
@@ -233,6 +234,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Store, space, sync and repair
 
+- [deleted-blobs-block-drain](deleted-blobs-block-drain.md)
+- [retire-counts-deleted-blobs](retire-counts-deleted-blobs.md)
 - [full-cluster-cannot-be-marked](full-cluster-cannot-be-marked.md)
 - [damaged-record-keeps-purged-blob](damaged-record-keeps-purged-blob.md)
 - [rising-cutoffs-stop-all-writes](rising-cutoffs-stop-all-writes.md)
@@ -465,6 +468,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Dashboard, metrics and health checks
 
+- [many-generations-exceed-heartbeat](many-generations-exceed-heartbeat.md)
+- [drained-nodes-inflate-quota-usage](drained-nodes-inflate-quota-usage.md)
+- [stopped-node-exceeds-quota](stopped-node-exceeds-quota.md)
 - [dashboard-denies-accepted-retire](dashboard-denies-accepted-retire.md)
 - [dashboard-keeps-unknown-details](dashboard-keeps-unknown-details.md)
 - [dashboard-misstates-traffic](dashboard-misstates-traffic.md)
@@ -480,6 +486,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Credentials
 
+- [tiny-blobs-bypass-quota](tiny-blobs-bypass-quota.md)
 - [concurrent-revocations-keep-token-valid](concurrent-revocations-keep-token-valid.md)
 - [limited-token-corrupts-shared-upload](limited-token-corrupts-shared-upload.md)
 - [limited-token-reserves-all-space](limited-token-reserves-all-space.md)

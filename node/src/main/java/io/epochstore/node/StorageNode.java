@@ -1,8 +1,6 @@
 package io.epochstore.node;
 
-import io.epochstore.core.ClaimUsage;
 import io.epochstore.core.Digest;
-import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.admission.Deadline;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -41,6 +39,7 @@ import io.epochstore.node.membership.RecentDigests;
 import io.epochstore.node.membership.Registrar;
 import io.epochstore.node.membership.StopCause;
 import io.epochstore.node.membership.Suspicion;
+import io.epochstore.node.membership.UsageReporter;
 import io.epochstore.node.membership.ViewPersister;
 import io.epochstore.node.replica.ConfirmedCopies;
 import io.epochstore.node.replica.ExistenceHandler;
@@ -322,7 +321,7 @@ public final class StorageNode implements RequestHandler {
 
     private final class HeartbeatSource implements HeartbeatSender.Source {
         @Override
-        public Heartbeat createHeartbeat(@Nullable List<PartitionUsage> partitionUsage, List<ClaimUsage> claimUsage) {
+        public Heartbeat createHeartbeat(UsageReporter.Usage usage) {
             NodeInfo self = view.getSelf();
             return new Heartbeat(
                     self.id(),
@@ -332,7 +331,7 @@ public final class StorageNode implements RequestHandler {
                     context.suspicion().listSuspectedNodeIds(),
                     sync.listReports(),
                     getStatistics(),
-                    partitionUsage,
+                    usage.partitionUsage(),
                     sync.listUnavailableDigests(),
                     sync.listHolderReports(),
                     context.store().listDamagedPartitions(),
@@ -341,9 +340,10 @@ public final class StorageNode implements RequestHandler {
                     config.bootId(),
                     sync.listUnverifiedPartitions(),
                     listDamagedDigests(),
-                    claimUsage,
+                    usage.claimUsage(),
                     cutoffApplier.getAppliedEpoch(),
-                    sync.listSpacelessPartitions());
+                    sync.listSpacelessPartitions(),
+                    usage.part());
         }
 
         private List<Digest> listDamagedDigests() {

@@ -234,6 +234,9 @@ public interface BlobStore {
     /** Returns the live generations that have a blob, in ascending order. */
     List<ClaimUsage> listClaimUsage();
 
+    /** As {@link #listClaimUsage()}, for one partition and in no order. */
+    List<ClaimUsage> listClaimUsage(int partition);
+
     /**
      * Returns up to {@code maxCount} of the copies that were found corrupt or unreadable, from {@code offset} in the order of partition
      * and age, each with one of its claims. Storing one again repairs it.

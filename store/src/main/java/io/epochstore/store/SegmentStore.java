@@ -508,6 +508,11 @@ public final class SegmentStore implements BlobStore {
     }
 
     @Override
+    public List<ClaimUsage> listClaimUsage(int partition) {
+        return index.listClaimUsage(partition);
+    }
+
+    @Override
     public List<LogPage.Entry> listDamagedCopies(long offset, int maxCount) {
         return index.listDamagedCopies(offset, maxCount);
     }

@@ -21,7 +21,7 @@ public record NamespaceList(
     public enum Usage {
         /** Every partition has been reported by its three members, and by no other node. */
         COMPLETE,
-        /** Some partitions have more or fewer reported copies, so the counts are scaled. */
+        /** Some partitions have more or fewer reported copies, so the counts rest on fewer nodes, and may be scaled. */
         ESTIMATED,
         /** No node that holds some partition has reported it. The counts are null. */
         UNKNOWN;

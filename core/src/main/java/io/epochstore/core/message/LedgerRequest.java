@@ -6,8 +6,10 @@ import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.map.NodeProfile;
+import io.epochstore.core.map.UsageWeight;
 import io.epochstore.core.version.ProcessVersion;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -52,9 +54,10 @@ public sealed interface LedgerRequest extends Request {
      * @param bootId of the node's machine, or null if that has none
      * @param unverifiedPartitions those that it has yet to verify, so that a peer is safe to stop, by the map of {@code epoch}
      * @param damagedDigests all of its damaged copies, or none if there are more than {@link #MAX_DAMAGED_DIGESTS}
-     * @param claimUsage its live claims; empty unless the heartbeat has {@code partitionUsage}
+     * @param claimUsage its live claims, or those of one part of a report; otherwise empty
      * @param appliedEpoch the epoch of a map from the ledger whose namespaces it acts on, and whose cutoffs and purges are durable in its store
      * @param spacelessPartitions those in which sync lacks the space for a blob, even if the node is not full; ascending
+     * @param usagePart null unless the heartbeat has a usage report, or a part of one
      */
     @Tag(31)
     record Heartbeat(
@@ -76,7 +79,8 @@ public sealed interface LedgerRequest extends Request {
             @Since(3) List<Digest> damagedDigests,
             @Since(4) List<ClaimUsage> claimUsage,
             @Since(4) long appliedEpoch,
-            @Since(4) List<Integer> spacelessPartitions)
+            @Since(4) List<Integer> spacelessPartitions,
+            @Since(5) @Nullable UsagePart usagePart)
             implements LedgerRequest {
         public static final int MAX_UNAVAILABLE_DIGESTS = 64;
         public static final int MAX_DAMAGED_DIGESTS = 256;
@@ -114,9 +118,22 @@ public sealed interface LedgerRequest extends Request {
                     List.of(),
                     List.of(),
                     epoch,
-                    List.of());
+                    List.of(),
+                    null);
         }
     }
+
+    /**
+     * A usage report that is too large for one heartbeat takes several, whose lists are concatenated. The last has the {@code partitionUsage}.
+     *
+     * @param weightsByPartition for the report's partitions, each {@link UsageWeight} that is not the default
+     * @param weightedClaimUsage the claims, each multiplied by its partition's weight; empty if all weights are the default
+     */
+    record UsagePart(
+            long reportNumber,
+            int index,
+            NavigableMap<Integer, Integer> weightsByPartition,
+            List<ClaimUsage> weightedClaimUsage) {}
 
     /** Whether the sender held blobs of {@code partition} at {@code epoch}, in which it was not assigned to the sender. */
     record HolderReport(int partition, long epoch, boolean isHeld) {}

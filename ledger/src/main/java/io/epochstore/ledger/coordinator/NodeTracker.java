@@ -1,7 +1,6 @@
 package io.epochstore.ledger.coordinator;
 
 import io.epochstore.admin.api.Traffic;
-import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.message.LedgerRequest;
@@ -9,7 +8,6 @@ import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.UsageReport;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
@@ -26,6 +24,7 @@ final class NodeTracker {
 
     private final PingHistory pings = new PingHistory();
     private UsageHistory usage = new UsageHistory();
+    private UsageAssembler usageAssembler = new UsageAssembler();
     private Set<Integer> damagedPartitions = Set.of();
     private Set<Integer> laggingPartitions = Set.of();
 
@@ -50,6 +49,7 @@ final class NodeTracker {
             windowStart = null;
             adoptedEpoch = 0;
             usage = new UsageHistory();
+            usageAssembler = new UsageAssembler();
         }
     }
 
@@ -96,9 +96,9 @@ final class NodeTracker {
         damagedPartitions = Set.copyOf(heartbeat.damagedPartitions());
         laggingPartitions = Set.copyOf(heartbeat.laggingPartitions());
         unverifiedPartitions = Set.copyOf(heartbeat.unverifiedPartitions());
-        List<PartitionUsage> partitionUsage = heartbeat.partitionUsage();
-        if (partitionUsage != null) {
-            usage.addReport(new UsageReport(heartbeat.epoch(), partitionUsage, heartbeat.claimUsage()), nowNanos);
+        UsageReport report = usageAssembler.addHeartbeat(heartbeat);
+        if (report != null) {
+            usage.addReport(report, nowNanos);
         }
     }
 

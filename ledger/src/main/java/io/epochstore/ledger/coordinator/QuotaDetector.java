@@ -11,12 +11,15 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 
-/** On the leader, decides {@link Namespace#isOverQuota}. While the usage is unknown, the flags stay as they are. */
+/** On the leader, decides {@link Namespace#isOverQuota}. A flag changes only where the reports prove it wrong, and never by an estimate. */
 final class QuotaDetector {
     private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     /** A flag is cleared below this fraction of the quota, so that an estimate near the quota makes no epoch each second. */
     private static final double MAX_CLEARED_FRACTION = 0.99;
+
+    /** What a blob takes of a disk besides its content: its record's header, the summary's entry and the reserve for a renewal. */
+    private static final long MIN_BYTES_PER_BLOB = 256;
 
     private final EventLoop loop;
     private final LocalLedger ledger;
@@ -56,13 +59,22 @@ final class QuotaDetector {
             ClusterMap map, NamespaceUsage usage) {
         NavigableMap<Boolean, NavigableMap<Long, Long>> changes = new TreeMap<>();
         for (Namespace namespace : map.namespaces().entries()) {
-            NamespaceUsage.Size size = namespace.quotaBytes() == 0 ? null : usage.findSize(namespace.id());
+            if (namespace.quotaBytes() == 0) {
+                continue;
+            }
+            NamespaceUsage.Size size =
+                    namespace.isOverQuota() ? usage.findMaxSize(namespace.id()) : usage.findMinSize(namespace.id());
             double limitBytes = namespace.quotaBytes() * (namespace.isOverQuota() ? MAX_CLEARED_FRACTION : 1);
-            if (size != null && (size.byteCount() >= limitBytes) != namespace.isOverQuota()) {
+            if (size != null && (countChargedBytes(size) >= limitBytes) != namespace.isOverQuota()) {
                 changes.computeIfAbsent(!namespace.isOverQuota(), _ -> new TreeMap<>())
                         .put(namespace.id(), namespace.quotaBytes());
             }
         }
         return changes;
+    }
+
+    /** Tiny blobs would otherwise fill the disks and indexes within any quota. */
+    private static long countChargedBytes(NamespaceUsage.Size size) {
+        return Math.max(size.byteCount(), MIN_BYTES_PER_BLOB * size.blobCount());
     }
 }

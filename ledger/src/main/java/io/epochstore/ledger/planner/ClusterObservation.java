@@ -2,9 +2,13 @@ package io.epochstore.ledger.planner;
 
 import io.epochstore.admin.api.Traffic;
 import io.epochstore.core.Digest;
+import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CopyRule;
+import io.epochstore.core.map.NodeInfo;
+import io.epochstore.core.map.NodeState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.LedgerRequest.Heartbeat;
 import io.epochstore.core.message.NodeStatistics;
 import io.epochstore.ledger.state.AdmissionEvidence;
@@ -20,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * A copy of what a member knows besides the replicated state, for use on another thread.
@@ -39,6 +44,38 @@ public record ClusterObservation(
 
     public boolean isResponsive(int nodeId) {
         return getNode(nodeId).isResponsive();
+    }
+
+    /**
+     * Returns the size of one copy of the partition. That of {@link #partitionBytes} is the highest since it last settled, and so includes blobs
+     * that have ended since. It applies only until a live node that has copied the partition reports less.
+     */
+    public PartitionUsage estimateUsage(ClusterMap map, int partition) {
+        var highest = new PartitionUsage(partition, partitionBlobCounts[partition], partitionBytes[partition]);
+        if (!map.hasPlacement() || map.getAssignment(partition).isSettled()) {
+            return highest;
+        }
+        Assignment assignment = map.getAssignment(partition);
+        boolean hasHolder = false;
+        boolean isListed = false;
+        boolean hasOldReport = false;
+        long blobCount = 0;
+        long byteCount = 0;
+        for (int nodeId : assignment.listAssignedNodeIds()) {
+            if (map.getNode(nodeId).isLive()) {
+                UsageReport usage = getNode(nodeId).contents().latestUsage();
+                if (assignment.hasEverSynced(nodeId)) {
+                    hasHolder |= usage.getBlobCount(partition) > 0;
+                    isListed |=
+                            usage.containsPartition(partition) && CopyRule.holdsSettledBlobs(map, assignment, nodeId);
+                    // A report without blobs may precede the copying.
+                    hasOldReport |= usage.getEpoch() <= assignment.getSyncedEpoch(nodeId);
+                }
+                blobCount = Math.max(blobCount, usage.getBlobCount(partition));
+                byteCount = Math.max(byteCount, usage.getByteCount(partition));
+            }
+        }
+        return hasHolder || (isListed && !hasOldReport) ? new PartitionUsage(partition, blobCount, byteCount) : highest;
     }
 
     public long getMeanPartitionBytes() {
@@ -137,7 +174,8 @@ public record ClusterObservation(
             spaceByNodeId.put(
                     nodeId,
                     new AdmissionEvidence.Space(
-                            statistics.usedBytes() + incomingBytes,
+                            Math.max(0, statistics.usedBytes() - sumEndedBytes(state.map(), nodeId, request))
+                                    + incomingBytes,
                             Math.max(0, statistics.freeBytes() - incomingBytes)));
             if (request.type().isRemoval() && responders.containsKey(nodeId)) {
                 deficientPartitions.put(nodeId, node.contents().listDeficientPartitions());
@@ -152,6 +190,25 @@ public record ClusterObservation(
         return new AdmissionEvidence(new TreeMap<>(responders), spaceByNodeId, digests, deficientPartitions, null);
     }
 
+    /** Returns the bytes of a leaving, silent node's last report that its peers no longer have, since those blobs have ended. */
+    private long sumEndedBytes(ClusterMap map, int nodeId, OperationRequest request) {
+        NodeInfo node = map.findNode(nodeId);
+        if (node == null
+                || isResponsive(nodeId)
+                || request.type() == OperationType.MAINTENANCE
+                || !(node.state() == NodeState.DRAINING || request.nodeNames().contains(node.name()))) {
+            return 0;
+        }
+        UsageReport usage = getNode(nodeId).contents().latestUsage();
+        return IntStream.range(0, map.assignments().size())
+                .filter(partition -> usage.getByteCount(partition) > 0)
+                .mapToLong(partition -> Math.max(
+                        0,
+                        usage.getByteCount(partition)
+                                - estimateUsage(map, partition).byteCount()))
+                .sum();
+    }
+
     /** Returns, by node ID, the bytes that current members are ordered to copy and have not reported yet. */
     private Map<Integer, Long> sumIncomingBytes(LedgerState state) {
         Map<Integer, Long> bytesByNodeId = new TreeMap<>();
@@ -160,7 +217,10 @@ public record ClusterObservation(
             for (int memberId : assignment.current().listNodeIds()) {
                 if (!assignment.isDeferred(memberId) && !CopyRule.holdsEndedSets(state.map(), assignment, memberId)) {
                     long heldBytes = getNode(memberId).contents().latestUsage().getByteCount(partition);
-                    bytesByNodeId.merge(memberId, Math.max(0, partitionBytes[partition] - heldBytes), Long::sum);
+                    bytesByNodeId.merge(
+                            memberId,
+                            Math.max(0, estimateUsage(state.map(), partition).byteCount() - heldBytes),
+                            Long::sum);
                 }
             }
         });

@@ -2,6 +2,7 @@ package io.epochstore.ledger.planner;
 
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
+import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
@@ -237,24 +238,10 @@ public final class Layout {
     }
 
     private long getMissingBytes(int partition, int nodeId) {
-        return getFetchableBytes(partition) - getHeldBytes(partition, nodeId);
+        return getPartitionBytes(partition) - getHeldBytes(partition, nodeId);
     }
 
-    /** The size of an unsettled partition is its highest ever, which includes blobs that have expired since. Live holders show less. */
-    private long getFetchableBytes(int partition) {
-        Assignment assignment = getAssignment(partition);
-        List<Integer> sourceIds =
-                assignment.listAssignedNodeIds().stream().filter(this::isLive).toList();
-        if (sourceIds.stream().noneMatch(id -> assignment.hasEverSynced(id) && getHeldBytes(partition, id) > 0)) {
-            return getPartitionBytes(partition);
-        }
-        return sourceIds.stream()
-                .mapToLong(id -> getHeldBytes(partition, id))
-                .max()
-                .orElseThrow();
-    }
-
-    /** Returns the partition's largest size on a live node, or its highest size ever while one of them has not reported. */
+    /** Returns the partition's largest size on a live node, or its estimated size while one of them has not reported. */
     private long getLiveBytes(int partition) {
         long liveBytes = 0;
         for (int nodeId : getAssignment(partition).listAssignedNodeIds()) {
@@ -415,8 +402,8 @@ public final class Layout {
 
     /** Returns the space that one copy of the partition needs. */
     long getPartitionBytes(int partition) {
-        return observation.partitionBytes()[partition]
-                + RECORD_HEADER_BYTES * observation.partitionBlobCounts()[partition];
+        PartitionUsage usage = observation.estimateUsage(state.map(), partition);
+        return usage.byteCount() + RECORD_HEADER_BYTES * usage.blobCount();
     }
 
     boolean isLive(int nodeId) {

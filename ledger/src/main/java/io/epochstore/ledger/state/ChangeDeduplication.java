@@ -3,6 +3,7 @@ package io.epochstore.ledger.state;
 import io.epochstore.core.map.OperationState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /** Stores the result of each change that has an idempotency key, and answers its other attempts with that result. */
@@ -20,7 +21,7 @@ final class ChangeDeduplication {
         if (stored != null
                 && !(stored instanceof ChangeResult.Rejected rejected
                         && rejected.message().isEmpty())) {
-            return replayResult(state, stored);
+            return replayResult(state, restoreDigests(stored, command));
         }
         Transition transition = isKeyReused(state, key) && !repeatsOperationKey(state, key, command)
                 ? replayResult(state, createReuseRejection())
@@ -28,7 +29,7 @@ final class ChangeDeduplication {
         ChangeResult result = switch (transition.outcome()) {
             case Outcome.Rejected rejection -> normalizeRejection(command, rejection);
             case Outcome.Decided(Operation operation) ->
-                new ChangeResult.Decided(operation.id(), operation.state() == OperationState.REFUSED);
+                new ChangeResult.Decided(operation.id(), operation.state() == OperationState.REFUSED, null);
             default ->
                 command instanceof Command.ChangeSettings
                         ? new ChangeResult.SettingsChanged(
@@ -84,6 +85,33 @@ final class ChangeDeduplication {
                                 key.idempotencyKey().equals(operation.request().idempotencyKey()));
     }
 
+    /** Returns {@code records} with a summary of each of the {@code dropped} operations that they name, by ID. */
+    static List<ChangeRecord> addSummaries(List<ChangeRecord> records, Map<Long, Operation> dropped) {
+        if (dropped.isEmpty()) {
+            return records;
+        }
+        return records.stream()
+                .map(record -> record.result() instanceof ChangeResult.Decided decided
+                                && dropped.get(decided.operationId()) instanceof Operation operation
+                        ? new ChangeRecord(
+                                record.key(),
+                                new ChangeResult.Decided(operation.id(), decided.isRefused(), operation.toSummary()))
+                        : record)
+                .toList();
+    }
+
+    /** A summary lacks the request's digests, which are a part of the key and so equal those of {@code command}. */
+    private static ChangeResult restoreDigests(ChangeResult result, Command command) {
+        return result instanceof ChangeResult.Decided decided
+                        && decided.summary() instanceof Operation summary
+                        && command instanceof Command.SubmitOperation submission
+                ? new ChangeResult.Decided(
+                        summary.id(),
+                        decided.isRefused(),
+                        summary.withDigests(submission.request().digests()))
+                : result;
+    }
+
     private static ChangeResult createReuseRejection() {
         return new ChangeResult.Rejected(
                 RejectionCode.IDEMPOTENCY_KEY_REUSED, "the idempotency key belongs to a different request");
@@ -101,8 +129,8 @@ final class ChangeDeduplication {
                         message.isEmpty()
                                 ? "an earlier attempt with this idempotency key was rejected; use a new key to try again"
                                 : message);
-            case ChangeResult.Decided(long operationId, boolean isRefused) -> {
-                Operation operation = state.operations().get(operationId);
+            case ChangeResult.Decided(long operationId, boolean isRefused, Operation summary) -> {
+                Operation operation = state.operations().getOrDefault(operationId, summary);
                 yield operation != null
                         ? new Outcome.Decided(operation)
                         : new Outcome.Rejected(

@@ -1,7 +1,9 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.settings.Settings;
+import org.jspecify.annotations.Nullable;
 
 /** What the first attempt of a change has decided for all attempts with its {@link ChangeKey}. */
 public sealed interface ChangeResult {
@@ -13,9 +15,16 @@ public sealed interface ChangeResult {
     @Tag(2)
     record Rejected(RejectionCode code, String message) implements ChangeResult {}
 
-    /** The change has created, refused or cancelled an operation. */
+    /**
+     * The change has created, refused or cancelled an operation.
+     *
+     * @param summary its final state, once the list of operations has dropped it
+     */
     @Tag(3)
-    record Decided(long operationId, boolean isRefused) implements ChangeResult {}
+    record Decided(
+            long operationId,
+            boolean isRefused,
+            @Since(5) @Nullable Operation summary) implements ChangeResult {}
 
     /**
      * A change of the members has started. This is the only result that a later one replaces.

@@ -16,8 +16,10 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -294,17 +296,21 @@ final class Draft {
         BitSet changedPartitions = new BitSet();
         assignments.keySet().forEach(changedPartitions::set);
         partitionRecords.keySet().forEach(changedPartitions::set);
+        Map<Long, Operation> droppedOperations = new HashMap<>();
+        NavigableMap<Long, Operation> allOperations = mergeOperations(droppedOperations);
         return new LedgerState(
                 map,
                 Collections.unmodifiableNavigableMap(allNodeRecords),
                 allPartitionRecords,
-                mergeOperations(),
+                allOperations,
                 history,
                 appendBounded(base.retiredStoreIds(), retiredStoreIds, MAX_RETIRED_STORE_IDS),
                 getNextNodeId() - 1,
                 Math.max(base.lastOperationId(), operations.isEmpty() ? 0 : operations.lastKey()),
                 base.movedBytes() + movedBytes,
-                base.changeRecords(),
+                base.map().hasVersion5Rules()
+                        ? ChangeDeduplication.addSummaries(base.changeRecords(), droppedOperations)
+                        : base.changeRecords(),
                 retention,
                 base.partitionIndex().withChanges(map, allPartitionRecords, changedPartitions));
     }
@@ -319,7 +325,7 @@ final class Draft {
     }
 
     /** Refusals have their own limit, so that a retried unsafe request cannot displace the finished operations. */
-    private NavigableMap<Long, Operation> mergeOperations() {
+    private NavigableMap<Long, Operation> mergeOperations(Map<Long, Operation> droppedOperations) {
         if (operations.isEmpty()) {
             return base.operations();
         }
@@ -338,6 +344,7 @@ final class Draft {
                     : !operation.isActive() && ++finishedCount > MAX_FINISHED_OPERATIONS;
             if (isExcess && !operations.containsKey(operation.id())) {
                 merged.remove(operation.id());
+                droppedOperations.put(operation.id(), operation);
             }
         }
         return Collections.unmodifiableNavigableMap(merged);

@@ -1,5 +1,6 @@
 package io.epochstore.ledger.state;
 
+import io.epochstore.core.Digest;
 import io.epochstore.core.codec.Since;
 import io.epochstore.core.map.OperationState;
 import io.epochstore.core.map.OperationType;
@@ -93,6 +94,37 @@ public record Operation(
         String message = "superseded by operation %d (%s)".formatted(otherId, otherType.getKey());
         Blocker cause = Blocker.create(Blocker.Code.SUPERSEDED, message, List.of(), List.of());
         return withEnd(OperationState.CANCELLED, timeMillis, List.of(cause));
+    }
+
+    /** Returns this finished operation without its digests and further blockers, so that thousands of them fit into the state. */
+    Operation toSummary() {
+        List<Blocker> firstBlocker = blockers.stream()
+                .limit(1)
+                .map(blocker -> new Blocker(
+                        blocker.code(),
+                        blocker.message(),
+                        blocker.nodes(),
+                        blocker.partitionCount(),
+                        List.of(),
+                        List.of()))
+                .toList();
+        return withDigests(List.of()).withEnd(state, endTimeMillis, firstBlocker);
+    }
+
+    Operation withDigests(List<Digest> digests) {
+        return new Operation(
+                id,
+                request.withDigests(digests),
+                nodeIds,
+                state,
+                epoch,
+                startTimeMillis,
+                endTimeMillis,
+                blockers,
+                affectedPartitionCount,
+                isAwaitingFence,
+                endSequenceNumber,
+                labelChanges);
     }
 
     Operation withFenceConfirmed() {

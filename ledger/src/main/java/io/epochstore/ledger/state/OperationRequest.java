@@ -80,6 +80,20 @@ public record OperationRequest(
                 maxAgeNanos);
     }
 
+    OperationRequest withDigests(List<Digest> newDigests) {
+        return new OperationRequest(
+                type,
+                nodeNames,
+                newDigests,
+                operator,
+                reason,
+                expectedEpoch,
+                idempotencyKey,
+                durationNanos,
+                namespace,
+                verificationMaxAgeNanos);
+    }
+
     public boolean namesNamespace(String name) {
         return namespace != null && namespace.name().equals(name);
     }

@@ -146,7 +146,7 @@ public final class NamespaceReport {
                 checks,
                 "QUOTA_EXCEEDED",
                 "have reached their quota, and refuse new blobs",
-                "Raise it with `epochstore namespace set NAME --quota SIZE`, or free space in them.",
+                "Raise it with `epochstore namespace set NAME --quota SIZE`, or free space in them. A quota also limits the blobs to one for each 256 bytes.",
                 namespace -> namespace.isOverQuota() && !namespace.isClosed());
         checkNamespaces(
                 checks,

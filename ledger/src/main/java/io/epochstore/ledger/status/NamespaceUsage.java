@@ -8,19 +8,26 @@ import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.CopyRule;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.map.ReplicaSet;
+import io.epochstore.core.map.UsageWeight;
+import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.UsageReport;
 import java.util.HashSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The live claims of each generation, from the responsive nodes' latest reports. A node reports a generation's total over all its
- * partitions, so the nodes' sum is divided by the mean number of reported copies. Visits every partition, and so runs off the loop.
+ * The live claims of each generation, from the responsive nodes' latest reports. A node reports a generation's total over its partitions, each
+ * with its {@link UsageWeight}. The sum is exact if every partition's reported weights add up to the same, and has bounds otherwise. Visits every
+ * partition, and so runs off the loop.
  */
 public final class NamespaceUsage {
     /** Of one copy of each blob. */
@@ -35,24 +42,25 @@ public final class NamespaceUsage {
     private final ClusterMap map;
     private final Map<Integer, NodeObservation> observations;
     private final Set<Integer> reporterIds = new HashSet<>();
+    private final NavigableSet<Long> reportedNamespaceIds = new TreeSet<>();
     private final NavigableMap<Claim, Size> sumsByClaim = new TreeMap<>();
 
-    // The reported blob counts, by partition.
-    private final long[] countSums;
-    private final long[] maxCounts;
-    private final boolean[] hasNonMemberCopy;
+    /** By partition, the weights of the nodes that report blobs of it. */
+    private final int[] reportedWeights;
 
+    private final boolean[] hasBlobs;
+    private final boolean[] hasNonMemberCopy;
+    private final IntSummaryStatistics partitionWeights = new IntSummaryStatistics();
     private NamespaceList.Usage accuracy = NamespaceList.Usage.COMPLETE;
-    private double meanCopyCount = ReplicaSet.SIZE;
 
     public NamespaceUsage(ClusterMap map, Map<Integer, NodeObservation> observations) {
         this.map = map;
         this.observations = observations;
-        countSums = new long[map.assignments().size()];
-        maxCounts = new long[countSums.length];
-        hasNonMemberCopy = new boolean[countSums.length];
+        reportedWeights = new int[map.assignments().size()];
+        hasBlobs = new boolean[reportedWeights.length];
+        hasNonMemberCopy = new boolean[reportedWeights.length];
         observations.forEach(this::addReport);
-        countCopies();
+        sumWeights();
     }
 
     private void addReport(int nodeId, NodeObservation node) {
@@ -70,49 +78,75 @@ public final class NamespaceUsage {
             claims = List.of(new ClaimUsage(Claim.DEFAULT, report.sumBlobCounts(), report.sumByteCounts()));
         }
         reporterIds.add(nodeId);
-        for (ClaimUsage usage : claims) {
-            if (usage.blobCount() > 0
-                    && !table.hasGenerationEnded(
-                            usage.claim().namespaceId(), usage.claim().generation())) {
-                sumsByClaim.merge(usage.claim(), new Size(usage.blobCount(), usage.byteCount()), Size::addSize);
-            }
-        }
+        streamLiveClaims(claims)
+                .forEach(usage -> reportedNamespaceIds.add(usage.claim().namespaceId()));
+        List<ClaimUsage> weightedClaims = report.findWeightedClaimUsage();
+        int factor = weightedClaims == null ? UsageWeight.DEFAULT : 1;
+        streamLiveClaims(weightedClaims == null ? claims : weightedClaims)
+                .forEach(usage -> sumsByClaim.merge(
+                        usage.claim(),
+                        new Size(factor * usage.blobCount(), factor * usage.byteCount()),
+                        Size::addSize));
         report.forEachPartition(usage -> {
             int partition = usage.partition();
-            if (partition >= 0 && partition < countSums.length && usage.blobCount() > 0) {
-                countSums[partition] += usage.blobCount();
-                maxCounts[partition] = Math.max(maxCounts[partition], usage.blobCount());
+            if (partition >= 0 && partition < reportedWeights.length && usage.blobCount() > 0) {
+                reportedWeights[partition] += report.getWeight(partition);
+                hasBlobs[partition] = true;
                 hasNonMemberCopy[partition] |=
                         !map.getAssignment(partition).current().contains(nodeId);
             }
         });
     }
 
-    /**
-     * A regular partition counts as 3 copies whatever its members report. They report at different times, so the writes of a busy
-     * namespace would otherwise distort the counts of an idle one.
-     */
-    private void countCopies() {
-        double copyCountSum = 0;
-        int countedPartitionCount = 0;
-        for (int partition = 0; partition < countSums.length; partition++) {
+    private Stream<ClaimUsage> streamLiveClaims(List<ClaimUsage> claims) {
+        return claims.stream()
+                .filter(usage -> usage.blobCount() > 0
+                        && !map.namespaces()
+                                .hasGenerationEnded(
+                                        usage.claim().namespaceId(),
+                                        usage.claim().generation()));
+    }
+
+    private void sumWeights() {
+        for (int partition = 0; partition < reportedWeights.length; partition++) {
             Assignment assignment = map.getAssignment(partition);
-            boolean isRegular = isRegular(partition, assignment);
-            if (!isRegular) {
-                if (!hasCompleteReporter(assignment)) {
+            int weight = hasBlobs[partition]
+                    ? reportedWeights[partition] + sumEmptyWeights(partition, assignment)
+                    : UsageWeight.TOTAL;
+            if (weight != UsageWeight.TOTAL || !isRegular(partition, assignment)) {
+                if (weight <= 0 || !hasCompleteReporter(assignment)) {
                     accuracy = NamespaceList.Usage.UNKNOWN;
                     return;
                 }
                 accuracy = NamespaceList.Usage.ESTIMATED;
             }
-            if (maxCounts[partition] > 0) {
-                copyCountSum += isRegular ? ReplicaSet.SIZE : (double) countSums[partition] / maxCounts[partition];
-                countedPartitionCount++;
+            if (hasBlobs[partition]) {
+                partitionWeights.accept(weight);
             }
         }
-        if (countedPartitionCount > 0) {
-            meanCopyCount = copyCountSum / countedPartitionCount;
+        if (partitionWeights.getCount() == 0) {
+            partitionWeights.accept(UsageWeight.TOTAL);
         }
+    }
+
+    /**
+     * Sums the weights of the nodes whose report has no blob of the partition. Nodes report at different times, so the first writes of a busy
+     * namespace would otherwise distort the counts of an idle one.
+     */
+    private int sumEmptyWeights(int partition, Assignment assignment) {
+        int sum = 0;
+        for (int nodeId : assignment.listAssignedNodeIds()) {
+            if (reporterIds.contains(nodeId)
+                    && getContents(nodeId).latestUsage().getBlobCount(partition) <= 0) {
+                int weight = UsageWeight.computeWeight(map, partition, nodeId);
+                sum += map.hasVersion5Rules() ? weight : Math.min(weight, UsageWeight.DEFAULT);
+            }
+        }
+        return sum;
+    }
+
+    private NodeContents getContents(int nodeId) {
+        return observations.getOrDefault(nodeId, NodeObservation.UNKNOWN).contents();
     }
 
     private boolean isRegular(int partition, Assignment assignment) {
@@ -121,9 +155,8 @@ public final class NamespaceUsage {
         }
         for (int slot = 0; slot < ReplicaSet.SIZE; slot++) {
             int nodeId = assignment.current().getNodeId(slot);
-            NodeObservation node = observations.getOrDefault(nodeId, NodeObservation.UNKNOWN);
             if (!reporterIds.contains(nodeId)
-                    || node.contents().laggingPartitions().contains(partition)) {
+                    || getContents(nodeId).laggingPartitions().contains(partition)) {
                 return false;
             }
         }
@@ -144,13 +177,28 @@ public final class NamespaceUsage {
         return findSizeBefore(namespaceId, Long.MAX_VALUE);
     }
 
+    /** As {@link #findSize}, but the least that the reports allow. */
+    public @Nullable Size findMinSize(long namespaceId) {
+        return findSize(namespaceId, Long.MAX_VALUE, partitionWeights.getMax());
+    }
+
+    /** As {@link #findSize}, but the most that the reports allow. */
+    public @Nullable Size findMaxSize(long namespaceId) {
+        return findSize(namespaceId, Long.MAX_VALUE, partitionWeights.getMin());
+    }
+
     /** As {@link #findSize}, for the generations below {@code generation}. */
     @Nullable
     Size findSizeBefore(long namespaceId, long generation) {
+        return findSize(namespaceId, generation, partitionWeights.getAverage());
+    }
+
+    private @Nullable Size findSize(long namespaceId, long endGeneration, double weight) {
         return accuracy == NamespaceList.Usage.UNKNOWN
                 ? null
-                : divideByCopyCount(
-                        selectSums(namespaceId, generation).values().stream().reduce(Size.ZERO, Size::addSize));
+                : divideByWeight(
+                        selectSums(namespaceId, endGeneration).values().stream().reduce(Size.ZERO, Size::addSize),
+                        weight);
     }
 
     /** Returns nothing if the usage is unknown. */
@@ -158,16 +206,15 @@ public final class NamespaceUsage {
         NavigableMap<Long, Size> sizes = new TreeMap<>();
         if (accuracy != NamespaceList.Usage.UNKNOWN) {
             selectSums(namespaceId, Long.MAX_VALUE)
-                    .forEach((claim, sum) -> sizes.put(claim.generation(), divideByCopyCount(sum)));
+                    .forEach((claim, sum) ->
+                            sizes.put(claim.generation(), divideByWeight(sum, partitionWeights.getAverage())));
         }
         return sizes;
     }
 
     /** R9. A namespace above the map's epoch is only newer than this member's state. */
     List<Long> listUnknownNamespaceIds() {
-        return sumsByClaim.keySet().stream()
-                .map(Claim::namespaceId)
-                .distinct()
+        return reportedNamespaceIds.stream()
                 .filter(id -> id <= map.epoch() && map.namespaces().findById(id) == null)
                 .toList();
     }
@@ -176,10 +223,10 @@ public final class NamespaceUsage {
         return sumsByClaim.subMap(new Claim(namespaceId, 0), new Claim(namespaceId, endGeneration));
     }
 
-    /** A generation of which any node reports a blob has at least one. */
-    private Size divideByCopyCount(Size sum) {
+    /** A generation of which a node with a weight reports a blob has at least one. */
+    private static Size divideByWeight(Size sum, double weight) {
         return new Size(
-                Math.max(Math.min(1, sum.blobCount()), Math.round(sum.blobCount() / meanCopyCount)),
-                Math.round(sum.byteCount() / meanCopyCount));
+                Math.max(Math.min(1, sum.blobCount()), Math.round(sum.blobCount() / weight)),
+                Math.round(sum.byteCount() / weight));
     }
 }

@@ -51,7 +51,8 @@ public final class OperationProgress {
         for (int partition : state.partitionIndex().listCandidates(filter)) {
             if (isPending(partition)) {
                 pendingPartitions.add(partition);
-                copyBytes += countMissingCopies(partition) * observation.partitionBytes()[partition];
+                copyBytes += countMissingCopies(partition)
+                        * observation.estimateUsage(map, partition).byteCount();
             }
         }
         if (operation.getType() == OperationType.ADD) {

@@ -137,6 +137,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     boolean answersProbes = true;
     int sentRequestCount;
     long blobsPerPartition = 10;
+    long claimBlobBytes = BLOB_BYTES;
 
     /** The claims that the nodes report for each partition that they hold. */
     final Map<Claim, Long> blobsPerPartitionByClaim = new TreeMap<>();
@@ -334,7 +335,8 @@ final class CoordinatorFixture implements LedgerLog, Transport {
                 node.damagedDigests,
                 hasUsage ? listClaimUsage(node) : List.of(),
                 Math.min(state.getEpoch(), node.maxAppliedEpoch),
-                node.spacelessPartitions);
+                node.spacelessPartitions,
+                null);
         node.lastHeartbeat = heartbeat;
         coordinator.handleRequest(heartbeat, _ -> {});
     }
@@ -372,7 +374,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         return blobsPerPartitionByClaim.entrySet().stream()
                 .map(entry -> {
                     long blobCount = entry.getValue() * node.heldPartitions.cardinality();
-                    return new ClaimUsage(entry.getKey(), blobCount, blobCount * BLOB_BYTES);
+                    return new ClaimUsage(entry.getKey(), blobCount, blobCount * claimBlobBytes);
                 })
                 .toList();
     }

@@ -10,7 +10,9 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
@@ -75,6 +77,13 @@ class HeartbeatFuzzTest {
     }
 
     private Object createValue(Type type) {
+        if (type instanceof ParameterizedType map && map.getRawType() == NavigableMap.class) {
+            Map<Object, Object> entries = new TreeMap<>();
+            for (int count = random.nextInt(4); count > 0; count--) {
+                entries.put(createValue(map.getActualTypeArguments()[0]), createValue(map.getActualTypeArguments()[1]));
+            }
+            return entries;
+        }
         if (type instanceof ParameterizedType list) {
             return Stream.generate(() -> createValue(list.getActualTypeArguments()[0]))
                     .limit(random.nextInt(4))

@@ -100,7 +100,8 @@ class NamespaceStatusTest {
 
     @Test
     void quotaFlagsOnlyItsNamespaceUntilTheUsageFalls() {
-        submitOperation(UPDATE_NAMESPACE, SHOW.withQuota(100 * BLOB_COUNT + 1));
+        fixture.claimBlobBytes = 1000;
+        submitOperation(UPDATE_NAMESPACE, SHOW.withQuota(1000 * BLOB_COUNT + 1));
         fixture.runSeconds(3);
         assertThat(isOverQuota()).isFalse();
 
@@ -113,6 +114,17 @@ class NamespaceStatusTest {
 
         fixture.blobsPerPartitionByClaim.put(new Claim(showId, showId), 3L);
         fixture.runUntil(() -> !isOverQuota(), 4);
+    }
+
+    @Test
+    void quotaLimitsTheNumberOfTinyBlobs() {
+        fixture.claimBlobBytes = 3;
+        submitOperation(UPDATE_NAMESPACE, SHOW.withQuota(256 * BLOB_COUNT + 1));
+        fixture.runSeconds(4);
+        assertThat(isOverQuota()).isFalse();
+
+        fixture.blobsPerPartitionByClaim.put(new Claim(showId, showId), 5L);
+        fixture.runUntil(this::isOverQuota, 4);
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.epochstore.core.map.OperationType;
 import io.epochstore.ledger.LedgerFixture;
 import java.util.List;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -312,6 +313,37 @@ class OperationTest {
         assertThat(fixture.getState().operations())
                 .hasSize(Draft.MAX_FINISHED_OPERATIONS)
                 .containsKey(drain.id());
+    }
+
+    @Test
+    @Tag("version5")
+    void repeatedKeyGetsItsOperationAfterTheListHasDroppedIt() {
+        String pendingName = fixture.registerNodes(1, 1).getFirst();
+        var accepted =
+                new OperationRequest(OperationType.RETIRE, List.of(pendingName), List.of(), "alice", "", null, "a");
+        var refused = new OperationRequest(
+                OperationType.DECLARE_LOSS, List.of(), List.of(Digest.compute(new byte[1])), "alice", "", null, "b");
+        long acceptedId =
+                ((Outcome.Decided) fixture.submitRequest(accepted)).operation().id();
+        fixture.applyCommand(new Command.CompleteOperation(0, acceptedId));
+        Operation done = fixture.getState().operations().get(acceptedId);
+        Operation refusal = ((Outcome.Decided) fixture.submitRequest(refused)).operation();
+        for (int index = 0; index < Draft.MAX_FINISHED_OPERATIONS; index++) {
+            fixture.applyCommand(new Command.CompleteOperation(
+                    0,
+                    fixture.submitOperation(OperationType.RETIRE, pendingName).id()));
+            fixture.submitOperation(OperationType.DECLARE_LOSS, "node-1");
+        }
+        assertThat(fixture.getState().operations()).doesNotContainKeys(acceptedId, refusal.id());
+
+        assertThat(fixture.submitRequest(accepted)).isEqualTo(new Outcome.Decided(done));
+        assertThat(((Outcome.Decided) fixture.submitRequest(refused)).operation())
+                .returns(refusal.id(), Operation::id)
+                .returns(OperationState.REFUSED, Operation::state)
+                .returns(refused, Operation::request)
+                .returns(
+                        Blocker.Code.NOT_LOST,
+                        operation -> operation.blockers().getFirst().code());
     }
 
     @Test

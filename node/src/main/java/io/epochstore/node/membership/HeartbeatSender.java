@@ -1,7 +1,6 @@
 package io.epochstore.node.membership;
 
 import io.epochstore.core.ClaimUsage;
-import io.epochstore.core.PartitionUsage;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.ReplicaSet;
@@ -11,8 +10,11 @@ import io.epochstore.core.message.Response.HeartbeatAck;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.runtime.Lane;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +31,7 @@ public final class HeartbeatSender {
 
     /** What a heartbeat carries, and where its answer goes. */
     public interface Source {
-        Heartbeat createHeartbeat(@Nullable List<PartitionUsage> partitionUsage, List<ClaimUsage> claimUsage);
+        Heartbeat createHeartbeat(UsageReporter.Usage usage);
 
         void setRepairBudget(long bytesPerSecond);
 
@@ -43,11 +45,14 @@ public final class HeartbeatSender {
     private final Source source;
     private final Set<Endpoint> membersWithUsage = new HashSet<>();
 
+    private final UsageReporter usageReporter;
+    private final Deque<UsageReporter.Usage> unsentUsage = new ArrayDeque<>();
     private EventLoop.@Nullable Timer timer;
     private boolean isEarlySendRequested;
     private long lastSendNanos;
     private long lastUsageNanos;
     private long lastUsageBlobCount = -1;
+    private long lastUsageEpoch;
     private List<ClaimUsage> lastClaimUsage = List.of();
 
     public HeartbeatSender(
@@ -61,6 +66,7 @@ public final class HeartbeatSender {
         this.mapWatcher = mapWatcher;
         this.majorityCheck = majorityCheck;
         this.source = source;
+        this.usageReporter = new UsageReporter(context.store());
         this.lastSendNanos = context.loop().readNanos() - INTERVAL_NANOS;
         this.lastUsageNanos = lastSendNanos - UNCHANGED_USAGE_INTERVAL_NANOS;
     }
@@ -109,11 +115,17 @@ public final class HeartbeatSender {
         lastSendNanos = context.loop().readNanos();
         scheduleSend(INTERVAL_NANOS);
         if (!context.view().isRegistered()) {
+            unsentUsage.clear();
             return;
         }
-        List<PartitionUsage> partitionUsage = listUsageIfDue();
+        if (unsentUsage.isEmpty()) {
+            unsentUsage.addAll(createUsageIfDue());
+        }
         Heartbeat heartbeat =
-                source.createHeartbeat(partitionUsage, partitionUsage == null ? List.of() : lastClaimUsage);
+                source.createHeartbeat(Objects.requireNonNullElse(unsentUsage.poll(), UsageReporter.Usage.NONE));
+        if (!unsentUsage.isEmpty()) {
+            sendSoon();
+        }
         // Of a retired node, which may run on as a gateway, the ledger needs only the credentials.
         if (context.view().getSelf().state() == NodeState.RETIRED && heartbeat.credentials() == null) {
             return;
@@ -126,21 +138,25 @@ public final class HeartbeatSender {
         }
     }
 
-    private @Nullable List<PartitionUsage> listUsageIfDue() {
+    /** A new map may change the weights of the claims. */
+    private List<UsageReporter.Usage> createUsageIfDue() {
         if (lastSendNanos - lastUsageNanos < CHANGED_USAGE_INTERVAL_NANOS) {
-            return null;
+            return List.of();
         }
+        ClusterMap map = context.view().getMap();
         long blobCount = context.store().getStatus().blobCount();
         List<ClaimUsage> claimUsage = context.store().listClaimUsage();
         if (blobCount == lastUsageBlobCount
                 && claimUsage.equals(lastClaimUsage)
+                && (map.epoch() == lastUsageEpoch || blobCount == 0)
                 && lastSendNanos - lastUsageNanos < UNCHANGED_USAGE_INTERVAL_NANOS) {
-            return null;
+            return List.of();
         }
         lastClaimUsage = claimUsage;
         lastUsageNanos = lastSendNanos;
         lastUsageBlobCount = blobCount;
-        return context.store().listPartitionUsage();
+        lastUsageEpoch = map.epoch();
+        return usageReporter.createReport(map, context.view().getSelf().id(), claimUsage);
     }
 
     /** Makes the usage due once a member answers that may have restarted, or has missed the last report. */
@@ -153,7 +169,7 @@ public final class HeartbeatSender {
             if (hasUsage) {
                 membersWithUsage.remove(member);
             }
-        } else if (membersWithUsage.add(member) && !hasUsage) {
+        } else if (membersWithUsage.add(member) && !hasUsage && heartbeat.usagePart() == null) {
             lastUsageNanos = lastSendNanos - UNCHANGED_USAGE_INTERVAL_NANOS;
         }
     }

@@ -393,6 +393,11 @@ public final class BlobIndex {
         return claims.listUsage();
     }
 
+    public List<ClaimUsage> listClaimUsage(int partitionId) {
+        Partition partition = findPartition(partitionId);
+        return partition == null ? List.of() : partition.totals.listUsage();
+    }
+
     /** Returns the number of entries that an {@link IndexSweeper} has yet to remove. */
     public long countEndedEntries() {
         return partitions.values().stream()

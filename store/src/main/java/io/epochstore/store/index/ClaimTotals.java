@@ -1,8 +1,10 @@
 package io.epochstore.store.index;
 
+import io.epochstore.core.ClaimUsage;
 import io.epochstore.store.format.Bytes;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,13 @@ final class ClaimTotals {
         long sign = shouldPublish ? 1 : -1;
         sumsByClaimId.forEach(
                 (claimId, sums) -> claims.addUsage(claimId, sign * sums.claimCount, sign * sums.byteCount));
+    }
+
+    List<ClaimUsage> listUsage() {
+        List<ClaimUsage> usages = new ArrayList<>(sumsByClaimId.size());
+        sumsByClaimId.forEach((claimId, sums) ->
+                usages.add(new ClaimUsage(claims.getClaim(claimId), sums.claimCount, sums.byteCount)));
+        return usages;
     }
 
     /** Returns an order-independent hash of the live claims' sequences. */
