@@ -33,4 +33,4 @@ Homes A B C fill, substitutes D E F take the writes, and those fill too. The old
 | **A nearly full node takes no second slot** | Chosen. Equal nodes fill together, and so keep two members with all blobs. It leaves up to 10% of some nodes unused |
 | Rotate the current set through the previous ones, on demand | Not built. Each batch of a mark would need up to six epochs for every such partition |
 
-What remains: if nodes with ample space took two or three slots and then filled, the blobs that only they took are renewed by a check, but reported as undecided, until some space is free. A write of such a blob fails with `NO_SPACE`, and renews nothing.
+What remains: if nodes with ample space took two or three slots and then filled, the blobs that only they took are renewed by a check, but reported as undecided, until some space is free. A write of such a blob fails with `NO_SPACE`, but the full members have its holders renew it.

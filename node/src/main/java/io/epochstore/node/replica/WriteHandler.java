@@ -291,6 +291,9 @@ public final class WriteHandler {
             }
         }
         if (refusal == null) {
+            if (peerHolding == null) {
+                renewOnOtherHolders(Objects.requireNonNull(namespace), digest);
+            }
             append.accept(Objects.requireNonNull(namespace).getOpenClaim());
             return;
         }
@@ -298,6 +301,16 @@ public final class WriteHandler {
             retryMeter.recordStaleWrite(digest, epoch, refusal.epoch());
         }
         refusalHandler.accept(refusal);
+    }
+
+    /** A full member cannot store a blob that only previous sets have. The write then fails, but must keep that blob from expiring. */
+    private void renewOnOtherHolders(Namespace namespace, Digest digest) {
+        if (context.view().getSelf().isFull()
+                && namespace.hasFencedChecks()
+                && isNewToNamespace(digest, namespace.id())
+                && mayLackEarlierBlobs(digest)) {
+            ClaimLookup.lookUpClaim(context, digest, namespace.id(), _ -> {});
+        }
     }
 
     private @Nullable Failure findRefusal(long epoch, long partitionEpoch, Digest digest) {

@@ -131,6 +131,24 @@ class RenewalOutageTest {
     }
 
     @Test
+    void writeThatAFullClusterRefusesKeepsItsBlobFromExpiring() {
+        createNamespace(RETENTION);
+        Digest[] oldDigests = {saveBlob(), saveBlob()};
+        limitFreeSpace(others, 3 * BLOB_BYTES / 2);
+        fillDisks(homes);
+        Digest digest = saveBlob();
+        fillDisks(others);
+
+        long endNanos = environment.readNanos() + 2 * RETENTION.toNanos();
+        while (environment.readNanos() < endNanos) {
+            assertThat(this.<PutResult>awaitResult(callback -> client.putBlob(NAMESPACE, digest, callback)))
+                    .isNotInstanceOf(PutResult.Saved.class);
+            checkFor(Duration.ofSeconds(1), oldDigests);
+        }
+        assertThat(cluster.listIntactHolders(digest)).containsExactlyInAnyOrderElementsOf(others);
+    }
+
+    @Test
     void fullClusterIsMarkedAndSwept() {
         createNamespace(Duration.ZERO);
         Digest digest = saveBlob();

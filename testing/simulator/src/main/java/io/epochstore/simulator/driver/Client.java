@@ -239,6 +239,10 @@ public final class Client {
                 savedBlobs.hasWriteAttempt(digest, namespaceName),
                 () -> "an existence check found %s in '%s', to which no client has written it"
                         .formatted(digest, namespaceName));
+        if (evidence == Evidence.CLAIM) {
+            // Such a check shows only the blob's namespace, and does not call it saved.
+            return;
+        }
         Invariant.SAVED_ON_QUORUM.require(
                 streamEpochsSince(startEpoch)
                         .anyMatch(epoch -> savedBlobs.isSavedInEpoch(digest, namespaceName, epoch)),
