@@ -198,7 +198,7 @@ final class CopyChecker implements ClusterListener {
             return false;
         }
         long stopEpoch = machine.getStopEpoch();
-        return holder.incarnation() <= stopEpoch && stopEpoch < node.stopRequestEpoch();
+        return node.state().isMaintenance() && holder.incarnation() <= stopEpoch && stopEpoch < node.stopRequestEpoch();
     }
 
     /** The ledger cannot know of a disk loss until the node registers again, so until then the node counts. */
