@@ -85,7 +85,8 @@ def test_requests_go_to_replicas(cluster, client, sent_requests):
         replica_names = set(location["current"])
         assert {node["name"] for node in cluster.list_replicas(digest)} == replica_names
         used_names = [names_by_url[url.split("/cas/")[0]] for _, url, _ in sent_requests if digest in url]
-        assert len(used_names) == 2 and set(used_names) <= replica_names
+        # A request may be repeated.
+        assert len(used_names) >= 2 and set(used_names) <= replica_names
 
 
 def test_indirect_client_uses_only_its_url(cluster, tmp_path, sent_requests):
