@@ -69,7 +69,7 @@ final class RemoteOptions {
     ClusterAccess connectCluster(Supervisor supervisor) throws IOException {
         String token = Tokens.readFile(tokenFile);
         String dataToken = dataTokenFile == null ? null : Tokens.readFile(dataTokenFile);
-        if (token.equals(dataToken)) {
+        if (dataTokenFile != null && token.equals(dataToken)) {
             throw new BenchException(
                     "--data-token-file %s has the admin token, which a storage node must not get", dataTokenFile);
         }
