@@ -161,7 +161,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 - [founder-without-entries-cannot-vote](founder-without-entries-cannot-vote.md)
 - [member-change-stalls-on-idle-ledger](member-change-stalls-on-idle-ledger.md)
+- [member-stop-deadlocks-with-cache-eviction](member-stop-deadlocks-with-cache-eviction.md)
 - [outgoing-leader-blocks-election](outgoing-leader-blocks-election.md)
+- [removed-leader-deadlocks-with-proposal](removed-leader-deadlocks-with-proposal.md)
 - [removed-member-exits-before-commit](removed-member-exits-before-commit.md)
 - [repeated-leader-removal-reports-superseded](repeated-leader-removal-reports-superseded.md)
 - [snapshot-stores-uncommitted-voters](snapshot-stores-uncommitted-voters.md)

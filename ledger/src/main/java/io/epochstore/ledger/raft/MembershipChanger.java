@@ -106,7 +106,7 @@ final class MembershipChanger {
     }
 
     private List<Voter> getStableVoters() throws MembershipException {
-        if (!replica.isLeader()) {
+        if (!replica.isLeader() || replica.isAbsentFromVoters()) {
             throw new MembershipException(Kind.NOT_LEADER, replica.getSelf().name() + " is not the leader");
         }
         VoterSet voterSet = replica.getVoterSet();

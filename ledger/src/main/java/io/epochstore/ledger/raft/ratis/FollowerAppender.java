@@ -45,7 +45,7 @@ import org.slf4j.LoggerFactory;
  *   <li>Heartbeats continue while the follower waits for its fsync, so a slow disk does not depose the leader.
  *   <li>It resumes wherever the follower's log ends, even below the match index, as after a restart with an old disk.
  *   <li>It reads its own batches, and retries after any failure. Ratis does not restart the appender of a joining member,
- *       and ignores the match index of a voter's restarted appender until the next configuration.
+ *       and takes a voter whose appender it has restarted for a joining member.
  *   <li>It announces a new commit index at once.
  *   <li>It delays the {@link Promotion} of a new member.
  *   <li>It reports match indexes through the {@link CommitGate}.

@@ -50,6 +50,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.AtomicRaftStorage;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.server.storage.RaftStorageImpl;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -155,6 +156,14 @@ public final class RatisReplica implements Closeable {
     /** Whether this member leads and has committed an entry of its term. */
     public boolean isLeader() {
         return division.getInfo().isLeaderReady();
+    }
+
+    /**
+     * A leader in this state must send Ratis no request. Once its removal commits, Ratis closes under the server's lock, and waits
+     * there for every request that needs that lock.
+     */
+    public boolean isAbsentFromVoters() {
+        return getVoterSet().findVoter(self.raftId()) == null;
     }
 
     /** Whether this member has won its term, and so keeps the others from starting an election. */
@@ -326,6 +335,10 @@ public final class RatisReplica implements Closeable {
     public void close() throws IOException {
         // Ratis waits until it has applied every committed entry, even if it has failed to write one.
         FutureTask<Boolean> closing = new FutureTask<>(() -> {
+            if (isLogOpen) {
+                // Ratis joins this thread under the log's write lock, for which the thread may be waiting.
+                ((AwaitToRun) RatisTypes.readField(division.getRaftLog(), "cacheEviction")).close();
+            }
             server.close();
             return true;
         });
@@ -344,6 +357,8 @@ public final class RatisReplica implements Closeable {
     private CompletableFuture<CommandResult> appendCommand(CommandEntry entry, @Nullable String obstacle) {
         if (obstacle != null) {
             return CompletableFuture.failedFuture(new NotAppendedException(obstacle));
+        } else if (isAbsentFromVoters()) {
+            return CompletableFuture.failedFuture(new NotAppendedException(self.name() + " is leaving the ledger"));
         }
         Proposal proposal =
                 new Proposal(entry.encodeEntry(getApplied().state().map().clusterVersion()));

@@ -83,9 +83,7 @@ public final class RatisSupervisor {
 
     /** Called after {@link #superviseUntilClosed}. A leader that removes itself has that configuration in its own log. */
     public boolean wasRemoved() {
-        return isExcluded
-                || ((hasBeenVoter || replica.isElected())
-                        && !replica.getVoterSet().listAllVoters().contains(replica.getSelf()));
+        return isExcluded || ((hasBeenVoter || replica.isElected()) && replica.isAbsentFromVoters());
     }
 
     /** An uncommitted addition may be overwritten, after which the member waits to be added again. */

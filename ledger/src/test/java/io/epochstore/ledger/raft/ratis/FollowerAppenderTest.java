@@ -161,9 +161,9 @@ class FollowerAppenderTest {
         }
     }
 
-    /** Ratis would restart the appender, but keep counting the match index of the former one. */
+    /** Ratis would restart the appender as that of a joining member, for which every later addition waits. */
     @Test
-    void commitsWithAVoterAfterAnExceptionInItsAppender(@TempDir Path directory) throws Exception {
+    void addsAMemberWhileAVoterIsDownWhoseAppenderHasFailed(@TempDir Path directory) throws Exception {
         try (InMemoryGroup group = new InMemoryGroup(directory)) {
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == 0);
             AtomicBoolean hasFailed = new AtomicBoolean();
@@ -174,13 +174,18 @@ class FollowerAppenderTest {
                 return null;
             });
             await().atMost(InMemoryGroup.TIMEOUT).untilTrue(hasFailed);
-            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME) && target.equals("b"));
-
             long index = group.submitRequest(0, RaftClientRequest.writeRequestType())
-                    .get(InMemoryGroup.TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .get()
                     .getLogIndex();
-
             await().atMost(InMemoryGroup.TIMEOUT).until(() -> group.getLog(1).getLastCommittedIndex() == index);
+            group.setFilter((sender, target, lane) -> sender.equals(InMemoryGroup.FIRST_NAME) && !target.equals("b"));
+            for (int count = 0; count <= Promotion.MAX_LAG_ENTRIES; count++) {
+                group.submitRequest(0, RaftClientRequest.writeRequestType()).get();
+            }
+
+            assertThat(group.addVoter("d"))
+                    .succeedsWithin(InMemoryGroup.TIMEOUT)
+                    .matches(RaftClientReply::isSuccess);
         }
     }
 

@@ -23,6 +23,7 @@ import io.epochstore.ledger.raft.rpc.VoterSet;
 import io.epochstore.ledger.raft.storage.HistoryArchive;
 import io.epochstore.ledger.raft.storage.MemberIdentity;
 import io.epochstore.ledger.raft.storage.StateFile;
+import io.epochstore.ledger.state.Command;
 import io.epochstore.ledger.state.LedgerState;
 import io.epochstore.net.NettyEventLoop;
 import java.io.IOException;
@@ -38,7 +39,9 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -57,9 +60,11 @@ import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.impl.ConfigurationTracker;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MD5FileUtil;
@@ -292,6 +297,31 @@ class MemberLifeCycleTest {
                         .until(() -> replica.getLastEntry().term() > TERM);
             } finally {
                 supervision.cancel(true);
+            }
+        }
+    }
+
+    /** Ratis would accept the proposal, and then deadlock with it while it closes. */
+    @Test
+    void refusesAProposalAfterItHasRemovedItself() throws IOException {
+        try (RatisReplica replica = startFollower(List.of(member))) {
+            await().atMost(InMemoryGroup.TIMEOUT).until(replica::isLeader);
+            RaftServer.Division division = getDivision(replica);
+            Object tracker = RatisTypes.readField(RatisTypes.readField(division, "state"), "configurationManager");
+            @SuppressWarnings("unchecked")
+            var configurations = (Map<Long, RaftConfiguration>) RatisTypes.readField(tracker, "logConfigurations");
+
+            // The lock that Ratis holds from the commit of the removal until it has closed.
+            synchronized (division) {
+                synchronized (tracker) {
+                    configurations.put(
+                            9L, LogProtoUtils.toRaftConfiguration(createConfigurationEntry(9, List.of(leader))));
+                }
+
+                assertThat(replica.proposeCommand(new Command.Barrier(), null, () -> null))
+                        .failsWithin(InMemoryGroup.TIMEOUT)
+                        .withThrowableThat()
+                        .withCauseInstanceOf(RatisReplica.NotAppendedException.class);
             }
         }
     }
@@ -591,6 +621,30 @@ class MemberLifeCycleTest {
             application.complete(null);
             updater.join();
         }
+    }
+
+    @Test
+    void closesWhileTheEvictionOfItsLogCacheNeedsTheLogsLock() throws IOException {
+        RatisReplica replica = startFollower(List.of(leader, member));
+        RaftLogBase log = (RaftLogBase) getDivision(replica).getRaftLog();
+        ((AwaitToRun) RatisTypes.readField(log, "cacheEviction")).close();
+        AtomicBoolean isEvicting = new AtomicBoolean();
+        AwaitToRun eviction = new AwaitToRun("eviction", () -> {
+            isEvicting.set(true);
+            while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+            }
+            log.writeLock().close();
+        });
+        RatisTypes.replaceField(log, "cacheEviction", eviction.start());
+        await().atMost(InMemoryGroup.TIMEOUT).until(() -> {
+            eviction.signal();
+            return isEvicting.get();
+        });
+
+        replica.close();
+
+        assertThat(replica.isAlive()).isFalse();
     }
 
     /** During an admission, the member would otherwise fail each summary of its log and wait for ever. */
