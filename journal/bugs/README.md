@@ -304,6 +304,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Java client and overload
 
+- [long-mirror-confirms-expired-blobs](long-mirror-confirms-expired-blobs.md)
+- [long-put-tree-confirms-expired-files](long-put-tree-confirms-expired-files.md)
 - [java-get-replaces-device-and-link](java-get-replaces-device-and-link.md)
 - [refused-put-blames-local-file](refused-put-blames-local-file.md)
 - [put-async-confirms-unsaved-content](put-async-confirms-unsaved-content.md)
@@ -416,6 +418,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Command line and configuration
 
+- [empty-target-list-mirrors-into-source-cluster](empty-target-list-mirrors-into-source-cluster.md)
 - [admin-command-hangs-in-partial-response](admin-command-hangs-in-partial-response.md)
 - [ambiguous-units-and-encodings](ambiguous-units-and-encodings.md)
 - [backup-replaces-link](backup-replaces-link.md)

@@ -220,3 +220,24 @@ def test_idle_connections_are_limited_across_clients(start_nodes: NodeStarter, m
 
     # Both ends of each connection are in this process.
     wait_until(lambda: len(os.listdir("/proc/self/fd")) <= initial_count + 2 * 2, "the connections to close")
+
+
+@pytest.mark.parametrize("is_tree", [False, True])
+def test_long_upload_saves_its_expired_files_again(
+    start_nodes: NodeStarter, tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_tree: bool
+) -> None:
+    monkeypatch.setattr(_transfers, "MAX_UNCONFIRMED_SECONDS", 0)
+    (node,) = start_nodes(1)
+    paths = [tmp_path / "old", tmp_path / "new"]
+    paths[0].write_bytes(CONTENT)
+    paths[1].write_bytes(b"new")
+
+    def expire_old_file(path: str) -> None:
+        if path.endswith(compute_digest(b"new")):
+            node.blobs.pop(DIGEST, None)
+
+    node.intercept_request = expire_old_file
+    with Client(node.url, timeout=TIMEOUT_SECONDS) as client:
+        client.put_tree(tmp_path) if is_tree else client.put_files(paths)
+
+    assert node.blobs.get(DIGEST) == CONTENT

@@ -11,6 +11,7 @@ import functools
 import itertools
 import os
 import threading
+import time
 from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import Any
 
@@ -40,6 +41,8 @@ SERIAL_LOCK_TIMEOUT_SECONDS = 0.1
 # Replicas read each saved blob of a check, within the node's timeout.
 MAX_CHECK_BLOB_COUNT = 1000
 MAX_CHECK_BYTES = 64 << 20
+# The first blobs of a longer upload may have expired by its end.
+MAX_UNCONFIRMED_SECONDS = 1.0
 
 
 @dataclasses.dataclass(frozen=True)
@@ -128,6 +131,17 @@ class Transfers:
         sources = {blob: source for blob, source in sources.items() if blob.digest not in saved}
         with track_progress(progress, "upload", sum(blob.size for blob in sources)) as add_bytes:
             self.divide_work(Transfers._upload_share, sources, lambda blob: blob.size, add_bytes, sources.values())
+
+    def confirm_blobs(self, sources: Mapping[Blob, Source], start_time: float) -> None:
+        """Renews the blobs that were saved since `start_time`, a `time.time()`, and uploads the expired ones again."""
+        if abs(time.time() - start_time) < MAX_UNCONFIRMED_SECONDS:
+            return
+        saved = self.check_blobs(sources, verify=False).saved
+        unconfirmed = {blob: source for blob, source in sources.items() if blob.digest not in saved}
+        if unconfirmed:
+            self.upload_blobs(unconfirmed, progress=False)
+            if missing := self.check_blobs(sources, verify=False).missing:
+                raise UnavailableError(f"the upload outlasts the namespace's retention: {len(missing)} blobs expired")
 
     def download_blobs(
         self, blobs: Collection[Blob], accept_content: Callable[[Blob, bytes], None], download: Callable[[Blob], None]

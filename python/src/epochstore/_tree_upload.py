@@ -3,8 +3,10 @@
 import dataclasses
 import os
 import stat
+import time
 
 from epochstore._digests import MAX_BLOB_BYTES, Blob, hash_content
+from epochstore._http_api import Source
 from epochstore._progress import Progress
 from epochstore._transfers import Transfers
 from epochstore._tree_format import (
@@ -37,9 +39,14 @@ def upload_tree(transfers: Transfers, root_path: str, progress: Progress) -> str
     blobs_by_path = transfers.hash_files(sizes_by_path, progress)
     contents_by_depth: dict[int, dict[Blob, bytes]] = {}
     root_blob = _encode_tree(root, 0, blobs_by_path, contents_by_depth)
-    transfers.upload_blobs({blob: path for path, blob in blobs_by_path.items()}, progress)
+    start_time = time.time()
+    sources: dict[Blob, Source] = {blob: path for path, blob in blobs_by_path.items()}
+    transfers.upload_blobs(sources, progress)
     for depth in sorted(contents_by_depth, reverse=True):
+        if depth == 0:
+            transfers.confirm_blobs(sources, start_time)
         transfers.upload_blobs(contents_by_depth[depth], progress=False)
+        sources.update(contents_by_depth[depth])
     return root_blob.digest
 
 

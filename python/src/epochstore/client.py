@@ -4,6 +4,7 @@ import copy
 import os
 import re
 import stat
+import time
 import urllib.parse
 from collections.abc import Iterable, Iterator
 from typing import Self
@@ -104,7 +105,10 @@ class Client:
         _check_collection("paths", paths)
         names = [os.fspath(path) for path in paths]
         blobs = self._transfers.hash_files({name: get_file_size(name, os.stat(name)) for name in names}, progress)
-        self._transfers.upload_blobs({blob: name for name, blob in blobs.items()}, progress)
+        sources, start_time = {blob: name for name, blob in blobs.items()}, time.time()
+        self._transfers.upload_blobs(sources, progress)
+        if len(sources) > 1:
+            self._transfers.confirm_blobs(sources, start_time)
         return [blobs[name].digest for name in names]
 
     def get_bytes(self, digest: str) -> bytes:

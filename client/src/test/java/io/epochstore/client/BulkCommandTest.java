@@ -14,6 +14,8 @@ import io.epochstore.client.tree.TreeClient;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Limits;
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.Namespace;
+import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.message.BlobRequest;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Request;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -227,6 +231,90 @@ class BulkCommandTest {
         new Mirror(backup, new BlobNamespace(client, directory), false, content.length / 9, _ -> {}).copyBlobs();
 
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(8));
+    }
+
+    @Test
+    void treeUploadFailsIfItsFirstFilesHaveEnded() throws IOException {
+        writeFiles(Files.createDirectory(directory.resolve("frames")), 10);
+        TreeClient trees = createTreeClient(10, () -> advanceGeneration(true));
+
+        assertThatThrownBy(() -> trees.putTree(directory)).hasMessageContaining("outlasted");
+    }
+
+    @Test
+    void treeUploadRenewsItsFirstFilesInANewGeneration() throws IOException {
+        List<Digest> digests = writeFiles(Files.createDirectory(directory.resolve("frames")), 10);
+        TreeClient trees = createTreeClient(10, () -> {
+            advanceGeneration(false);
+            checkedDigests.clear();
+        });
+
+        trees.putTree(directory);
+
+        assertThat(checkedDigests).containsAll(digests);
+    }
+
+    @Test
+    void mirrorFailsIfItsFirstCopiesHaveEnded() throws IOException {
+        BlobDirectory backup = BlobDirectory.createDirectory(directory);
+        writeBackupFiles(500);
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        Mirror mirror = new Mirror(backup, new BlobNamespace(client, directory), false, 0, progress -> {
+            if (progress.copiedBlobCount() > 0 && !hasEnded.getAndSet(true)) {
+                advanceGeneration(true);
+            }
+        });
+
+        assertThatThrownBy(mirror::copyBlobs).hasMessageContaining("outlasted");
+    }
+
+    @Test
+    void renewalFailsIfItsFirstClaimsHaveEnded() {
+        // The fifth batch starts only after another has finished.
+        List<Digest> digests = new AbstractList<>() {
+            @Override
+            public Digest get(int index) {
+                if (index == size() - 1) {
+                    advanceGeneration(true);
+                }
+                return new Digest(index, 1, 1, 1);
+            }
+
+            @Override
+            public int size() {
+                return 50_001;
+            }
+        };
+
+        assertThatThrownBy(() -> new TreeClient(client).renewBlobs(digests)).hasMessageContaining("outlasted");
+    }
+
+    /** Runs {@code action} once {@code fileCount} files are saved, and so before their directories are. */
+    private TreeClient createTreeClient(int fileCount, Runnable action) {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        return new TreeClient(client).withProgressListener(progress -> {
+            if (progress.doneFileCount() == fileCount && !hasRun.getAndSet(true)) {
+                action.run();
+            }
+        });
+    }
+
+    /** Opens generation 2 of the default namespace. Replicas then refuse the requests of epoch 1, as they do at a fence. */
+    private void advanceGeneration(boolean shouldEndClaims) {
+        Namespace namespace = Namespace.INITIAL_DEFAULT.withOpenGeneration(2).withCutoff(shouldEndClaims ? 2 : 0);
+        map = ScriptedReplica.createMap(2, endpoints, ScriptedReplica.createFirstAssignment())
+                .withNamespaces(new NamespaceTable(List.of(namespace), Collections.emptyNavigableMap(), null));
+        CompletableFuture.runAsync(
+                        () -> replicas.forEach(replica -> {
+                            replica.history.adoptSnapshot(map);
+                            replica.blobs.keySet().removeIf(_ -> shouldEndClaims);
+                        }),
+                        serverLoop)
+                .join();
+        refuseRequests(
+                ErrorCode.STALE_EPOCH,
+                request -> (request instanceof BlobRequest.Put put && put.epoch() < 2)
+                        || (request instanceof BlobRequest.CheckDigests check && check.epoch() < 2));
     }
 
     private EpochstoreClient createClient(Duration timeout) {

@@ -16,8 +16,8 @@ import picocli.CommandLine;
 
 /** The syntax of option values, on the command line and in configuration files. */
 public final class Parsers {
-    /** Splits the elements of a list. */
-    public static final String COMMA = "\\h*,\\h*";
+    /** Splits the elements of a list. It leaves a text of only commas whole, which would otherwise count as an absent option. */
+    public static final String COMMA = "(?!^[\\h,]*$)(?<![\\h,])\\h*,\\h*";
 
     private Parsers() {}
 

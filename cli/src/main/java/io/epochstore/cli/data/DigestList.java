@@ -11,6 +11,7 @@ import java.io.Reader;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /** Reads the first word of each line as a digest, so the output of {@code put} or {@code sha256sum} is a valid list. */
 final class DigestList {
@@ -18,6 +19,9 @@ final class DigestList {
 
     /** A digest, two spaces and a path with every byte escaped. */
     private static final int MAX_LINE_LENGTH = 32_768;
+
+    /** As an unquoted {@code echo $DIGESTS} prints. */
+    private static final Pattern DIGEST_SERIES = Pattern.compile("\\p{XDigit}{64} \\p{XDigit}{64}(\\s|$)");
 
     private DigestList() {}
 
@@ -50,8 +54,12 @@ final class DigestList {
             try {
                 hasMoreLines = readLine(reader, line);
                 // sha256sum starts the line of an escaped name with a backslash.
-                String word =
-                        line.toString().replaceFirst("^\uFEFF?\\s*\\\\?", "").split("\\s", 2)[0];
+                String text = line.toString().replaceFirst("^\uFEFF?\\s*\\\\?", "");
+                // Two spaces separate a digest from a file name, which may be a digest too.
+                if (DIGEST_SERIES.matcher(text).lookingAt()) {
+                    throw new IllegalArgumentException("it has several digests; put each on a line of its own");
+                }
+                String word = text.split("\\s", 2)[0];
                 // UTF-16 has a byte-order mark that is no UTF-8, and a NUL beside each digit.
                 if (word.contains("\uFFFD") || word.matches("\\p{XDigit}")) {
                     throw new IllegalArgumentException("it has no digest; if the list is UTF-16, save it as UTF-8");

@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ParsersTest {
     @ParameterizedTest
@@ -22,6 +23,13 @@ class ParsersTest {
             """)
     void refusalOfAQuantityNamesItsCause(String argument, String expectedCause) {
         assertThatThrownBy(() -> Parsers.parseSettings(List.of(argument))).hasMessageContaining(expectedCause);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {",", " , ", ",,"})
+    void listOfOnlyCommasIsNotEmpty(String text) {
+        assertThat(text.split(Parsers.COMMA)).containsExactly(text);
+        assertThat("a , b,c,".split(Parsers.COMMA)).containsExactly("a", "b", "c");
     }
 
     @Test

@@ -44,6 +44,14 @@ class DigestListTest {
     }
 
     @Test
+    void refusesSeveralDigestsOnALine() throws IOException {
+        assertThatThrownBy(() -> parseList(HEX + " " + HEX)).hasMessageContainingAll("line 1", "several digests");
+        assertThat(parseList(HEX + "  " + HEX))
+                .as("a file that its digest names")
+                .hasSize(1);
+    }
+
+    @Test
     void nulEndsALine() throws IOException {
         assertThat(parseList("%s  a\0%<s  b\0".formatted(HEX))).hasSize(2);
     }

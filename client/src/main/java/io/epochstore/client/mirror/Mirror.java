@@ -2,6 +2,7 @@ package io.epochstore.client.mirror;
 
 import io.epochstore.client.BlobNotFoundException;
 import io.epochstore.client.OperationFailedException;
+import io.epochstore.client.tree.GenerationTracker;
 import io.epochstore.client.tree.InvalidTreeException;
 import io.epochstore.client.tree.RetryPolicy;
 import io.epochstore.client.tree.TaskGroup;
@@ -112,7 +113,12 @@ public final class Mirror {
         }
         TaskGroup.sleepNanos(uploadLimiter.getDebtNanos());
         switch (target) {
-            case BlobNamespace namespace -> reportPurges(namespace);
+            case BlobNamespace namespace -> {
+                reportPurges(namespace);
+                if (namespace.getRetries().getGenerations().hasEnded()) {
+                    tracker.addFailure("in the target, " + GenerationTracker.ENDED_MESSAGE);
+                }
+            }
             case BlobDirectory directory -> {
                 directory.savePurgedDigests(source.getPurgedDigests());
                 directory.finishBackup(tracker);

@@ -18,14 +18,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
- * Uploads many blobs in parallel, in bounded memory, and sends no content that is saved. Blobs of up to one chunk are read and
+ * Uploads many blobs in parallel, keeps only their digests in memory, and sends no content that is saved. Blobs of up to one chunk are read and
  * hashed once, in batches that share an existence check. Failed writes are repeated as {@link RetryPolicy} permits, and then
  * go to the {@link FailureTracker}. One thread adds the blobs; callbacks run on any.
  */
@@ -52,6 +54,7 @@ final class BatchUploader implements AutoCloseable {
     private final RetryPolicy retries;
     private final FailureTracker failures;
     private final List<Item> batch = new ArrayList<>();
+    private final Queue<Digest> confirmedDigests = new ConcurrentLinkedQueue<>();
     private long batchBytes;
 
     BatchUploader(
@@ -66,8 +69,9 @@ final class BatchUploader implements AutoCloseable {
         failures = new FailureTracker(retries, failureListener);
     }
 
-    /** Calls {@code callback} once the file is saved. It is stored as it is when read, whatever {@code expectedSize} is. */
-    void addFile(Path file, long expectedSize, Consumer<SavedFile> callback) throws IOException {
+    /** Calls {@code fileCallback} once the file is saved. It is stored as it is when read, whatever {@code expectedSize} is. */
+    void addFile(Path file, long expectedSize, Consumer<SavedFile> fileCallback) throws IOException {
+        Consumer<SavedFile> callback = wrapCallback(fileCallback);
         if (expectedSize <= Limits.CHUNK_BYTES) {
             addItem(new Item(file, () -> readFile(file), callback), expectedSize);
         } else {
@@ -78,7 +82,7 @@ final class BatchUploader implements AutoCloseable {
 
     /** Adds the encoding of {@code directory}. */
     void addContent(Path directory, byte[] content) throws IOException {
-        addItem(new Item(directory, () -> content, _ -> {}), content.length);
+        addItem(new Item(directory, () -> content, wrapCallback(_ -> {})), content.length);
     }
 
     /** Returns once all blobs so far have failed, or are saved and their callbacks have run. Throws a failure that ends the upload. */
@@ -88,10 +92,13 @@ final class BatchUploader implements AutoCloseable {
         largeFileTasks.awaitTasks();
     }
 
-    /** As {@link #awaitUploads}, but throws if any blob has failed. */
+    /** As {@link #awaitUploads}, but throws if any blob has failed, or has ended since it was saved. */
     void awaitSuccess() throws IOException {
         awaitUploads();
         failures.throwFirstFailure();
+        if (retries.getGenerations().hasAdvanced()) {
+            renewSavedBlobs();
+        }
     }
 
     @Override
@@ -99,6 +106,27 @@ final class BatchUploader implements AutoCloseable {
         retries.stopRetries();
         batchTasks.close();
         largeFileTasks.close();
+    }
+
+    /** Without this, the first files of a long upload would end before its last ones. */
+    private void renewSavedBlobs() throws IOException {
+        try (Renewal renewal = new Renewal(client, (_, _) -> {})) {
+            for (Digest digest : confirmedDigests) {
+                renewal.addBlob(digest);
+            }
+            if (renewal.awaitResult().missing().isEmpty()) {
+                retries.getGenerations().continueFrom(renewal.getGenerations());
+            } else if (retries.getGenerations().hasEnded()) {
+                throw new IOException(GenerationTracker.ENDED_MESSAGE);
+            }
+        }
+    }
+
+    private Consumer<SavedFile> wrapCallback(Consumer<SavedFile> callback) {
+        return saved -> {
+            confirmedDigests.add(saved.digest());
+            callback.accept(saved);
+        };
     }
 
     /** The error of an open names its file, but that of a read does not. */
@@ -172,6 +200,7 @@ final class BatchUploader implements AutoCloseable {
             Write write = writes.get(index);
             try {
                 SavedFile saved = awaitUpload(uploads.get(index));
+                retries.getGenerations().recordSuccess();
                 write.duplicates.forEach(blob -> blob.item.callback.accept(saved));
             } catch (OperationFailedException e) {
                 if (write.request.shouldRetry()) {

@@ -89,7 +89,14 @@ final class Renewal implements AutoCloseable {
     RenewalResult awaitResult() throws IOException {
         submitBatch();
         checks.awaitTasks();
+        if (getGenerations().hasEnded()) {
+            throw new IOException(GenerationTracker.ENDED_MESSAGE);
+        }
         return new RenewalResult(checkedBlobCount.sum(), List.copyOf(missingDigests), List.copyOf(undecidedDigests));
+    }
+
+    GenerationTracker getGenerations() {
+        return checkRetries.getGenerations();
     }
 
     @Override

@@ -60,6 +60,7 @@ public final class RetryPolicy {
     }
 
     private final EpochstoreClient client;
+    private final GenerationTracker generations;
     private final TransferWindow window = new TransferWindow();
     private final ReentrantLock probeLock = new ReentrantLock();
 
@@ -80,6 +81,11 @@ public final class RetryPolicy {
 
     public RetryPolicy(EpochstoreClient client) {
         this.client = client;
+        generations = new GenerationTracker(client);
+    }
+
+    public GenerationTracker getGenerations() {
+        return generations;
     }
 
     public static boolean isTransient(Throwable failure) {
@@ -111,6 +117,7 @@ public final class RetryPolicy {
             try {
                 T result = operation.run();
                 request.recordSuccess(result);
+                generations.recordSuccess();
                 return result;
             } catch (IOException | RuntimeException e) {
                 request.recordFailure(e);
@@ -154,6 +161,7 @@ public final class RetryPolicy {
         ExistenceResult.Checked result = client.findMissing(digests, evidence);
         if (result.undecided().size() < digests.size()) {
             recordProgress();
+            generations.recordSuccess();
         }
         return result;
     }
