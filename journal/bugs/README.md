@@ -450,6 +450,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [mirror-exceeds-low-rate](mirror-exceeds-low-rate.md)
 - [mirror-fails-on-10-mbit-link](mirror-fails-on-10-mbit-link.md)
 - [mirror-reads-token-file-twice](mirror-reads-token-file-twice.md)
+- [mirror-upload-fails-on-10-mbit-link](mirror-upload-fails-on-10-mbit-link.md)
 - [one-bad-root-expires-all-trees](one-bad-root-expires-all-trees.md)
 - [one-uncovered-partition-stops-backup](one-uncovered-partition-stops-backup.md)
 - [parallel-gets-delete-each-others-files](parallel-gets-delete-each-others-files.md)

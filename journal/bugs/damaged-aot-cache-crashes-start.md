@@ -8,6 +8,6 @@
 
 **Fix.** The file is synced first, and every JVM runs with `-XX:+VerifySharedSpaces`, so that it starts without a damaged cache. `train` replaces the servers' caches unless a JVM can load both.
 
-**Cost.** A checksum of the cache at each start. A damaged cache of the command line stays until the next release or JDK, so those commands start more slowly.
+**Cost.** A checksum at each start: with a cache of 66 MB, `java -version` took 0.37 to 0.40 s of CPU time against 0.35 to 0.38 s. A damaged cache of the command line stays until the next release or JDK, so those commands start more slowly.
 
 **Tests.** The reproduction, which CI runs.

@@ -108,14 +108,21 @@ final class ForwardedWrite extends ClientOperation {
         finish(null);
     }
 
+    /** A full link makes all members look slow, and is where one copy instead of three matters most. */
     private @Nullable Peer chooseForwarder(Route route) {
+        Peer slowPeer = null;
         for (int step = 0; step < ReplicaSet.SIZE; step++) {
             int index = (Route.getPrimaryIndex(digest) + step) % ReplicaSet.SIZE;
             if (!route.isAvoided(index)) {
                 return route.getPeer(index);
             }
+            if (slowPeer == null
+                    && route.isLive(index)
+                    && route.getPeer(index).hasAnsweredWithin(computeSilenceNanos())) {
+                slowPeer = route.getPeer(index);
+            }
         }
-        return null;
+        return slowPeer;
     }
 
     private long getPartitionEpoch() {
@@ -125,10 +132,14 @@ final class ForwardedWrite extends ClientOperation {
 
     /** On a slow link, a fallback would add three copies to the queue that the request waits in. */
     private boolean isForwarderSilent() {
-        long silenceNanos = Math.max(MAX_SILENCE_NANOS, 2 * context.forwardLatencyNanos);
+        long silenceNanos = computeSilenceNanos();
         return isSmallRequestPending
                 && context.loop.readNanos() - sendNanos >= silenceNanos
                 && !Objects.requireNonNull(forwarder).hasAnsweredWithin(silenceNanos);
+    }
+
+    private long computeSilenceNanos() {
+        return Math.max(MAX_SILENCE_NANOS, 2 * context.forwardLatencyNanos);
     }
 
     /** The request to a silent member times out on the forwarder before this one does. */

@@ -62,8 +62,8 @@ final class OperationContext {
     /** The sum of all extensions so far. An operation gets those that are added while it runs. */
     long timeoutExtensionNanos;
 
-    /** The decaying maximum of the latencies of small {@link ForwardedWrite}s. */
-    long forwardLatencyNanos;
+    /** The decaying maximum of the latencies of small {@link ForwardedWrite}s. The first ones may meet a slow link. */
+    long forwardLatencyNanos = TimeUnit.MILLISECONDS.toNanos(500);
 
     long cachedReadCount;
     long hedgedReadCount;

@@ -85,7 +85,7 @@ class WriteTest {
                 cluster.createClient("forwarding", new ClientConfig(cluster.endpoints).withWriteForwarding(true));
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
             // As on a slow link, each write waits for those before it.
-            AtomicInteger queueLength = new AtomicInteger(isAnswering ? 0 : 10);
+            AtomicInteger queueLength = new AtomicInteger(isAnswering ? 0 : 15);
             cluster.delayResponses(
                     nodeId,
                     request -> Duration.ofMillis(
