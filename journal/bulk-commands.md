@@ -15,3 +15,10 @@ They now share `RetryPolicy`, one instance for each command and cluster, and its
 
 **Costs.** A `put` of one file to a partition with two absent replicas fails after three timeouts instead of one. An outage ends a command after about four. While many partitions are unavailable, uploads are slow, since each failing write
 holds its share of the window for a timeout. The probe needs the ledger's majority, so without it three rounds of failures count as an outage.
+
+**Speed.** 10,000 files and 147 MB on tmpfs, 3 local nodes, 6 CPUs that other work shared, alternating after one warm-up round. Any difference is within the noise.
+
+| Seconds | 0.4.0 | With this rule |
+|---|---|---|
+| `put --tree` | 3.4, 2.1, 2.3 | 2.7, 2.6, 2.3 |
+| `get --tree` | 2.9, 1.8, 2.3 | 2.2, 2.2, 2.6 |
