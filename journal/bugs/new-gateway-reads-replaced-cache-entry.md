@@ -8,6 +8,6 @@
 - **Other options.** A miss for every single copy would lose hits after each restart. The map's former holders end with the release of the blobs, which does not wait for entries.
   Eviction bounds need no handoff, since [the holder of the old value checks it](added-replica-revives-cache-entry.md) with the former members.
 - **Cost.** Such a read sends one more request to each node, and is a miss if two of them are silent or overloaded.
-- **Left.** By reading, two cases remain, and each needs a fault. A holder of the old value that restarts during the handoff checks it with no former member.
+- **Left.** A holder that restarts during the handoff is [fixed separately](retire-revives-cache-entry.md). By reading, one case remains, and needs a fault.
   A new gateway's write can lose against an earlier one that only former members have, if that writer's clock is ahead by more than the time between the two.
 - **Test.** `EntryReplicationTest.readsNoReplacedValueThroughAGatewayThatStartsDuringAHandoff` fails without the fix.

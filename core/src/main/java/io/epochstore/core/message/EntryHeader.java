@@ -1,14 +1,21 @@
 package io.epochstore.core.message;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.codec.Since;
+import io.epochstore.core.map.Namespace;
 
 /**
  * Describes the value of a cache entry.
  *
  * @param isTombstone whether the write deleted the key. It has no bytes, and keeps a replica that missed it from
  *     restoring the earlier value
+ * @param namespaceId the namespace against which it counts; that of {@code default} if it was written before version 5
  */
-public record EntryHeader(EntryId id, long size, boolean isTombstone) {
+public record EntryHeader(
+        EntryId id,
+        long size,
+        boolean isTombstone,
+        @Since(5) long namespaceId) {
     /** A value is stored, checksummed and sent in chunks of this size. An empty value has one empty chunk. */
     public static final int CHUNK_BYTES = 256 << 10;
 
@@ -16,6 +23,11 @@ public record EntryHeader(EntryId id, long size, boolean isTombstone) {
     public static final int MAX_INLINE_BYTES = 16 << 10;
 
     public static final long MAX_VALUE_BYTES = 1L << 30;
+
+    /** Creates a header in the namespace {@code default}. */
+    public EntryHeader(EntryId id, long size, boolean isTombstone) {
+        this(id, size, isTombstone, Namespace.DEFAULT_ID);
+    }
 
     /** Returns the answer of a node that lacks {@code key}, and may have evicted a write of it up to {@code timestampMillis}. */
     public static EntryHeader createEvictionBound(Digest key, long timestampMillis) {

@@ -38,10 +38,12 @@ public sealed interface EntryRequest extends Request {
     @Since(FIRST_VERSION)
     record WriteEntryChunk(EntryHeader header, long idleMillis, long offset, boolean isLast, Payload payload)
             implements EntryRequest, PayloadCarrier {
-        /** Returns the deletion of the writes that precede {@code id} once {@code nonceOffset} is added to its nonce. */
-        public static WriteEntryChunk createTombstone(EntryId id, int nonceOffset) {
+        /** Returns the deletion of the writes that precede the ID of {@code header} once {@code nonceOffset} is added to its nonce. */
+        public static WriteEntryChunk createTombstone(EntryHeader header, int nonceOffset) {
+            EntryId id = header.id();
             var tombstoneId = new EntryId(id.key(), id.timestampMillis(), id.nonce() + nonceOffset);
-            return new WriteEntryChunk(new EntryHeader(tombstoneId, 0, true), 0, 0, true, Payload.EMPTY);
+            return new WriteEntryChunk(
+                    new EntryHeader(tombstoneId, 0, true, header.namespaceId()), 0, 0, true, Payload.EMPTY);
         }
 
         public Lane getLane() {

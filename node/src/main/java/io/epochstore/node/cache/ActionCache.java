@@ -156,7 +156,10 @@ public final class ActionCache {
         } else {
             blobs.resolveNamespace(
                     namespaceId -> entries.writeValue(
-                            EntryKeys.computeActionKey(namespaceId, instanceName, actionDigest), value, callback),
+                            namespaceId,
+                            EntryKeys.computeActionKey(namespaceId, instanceName, actionDigest),
+                            value,
+                            callback),
                     failure -> callback.accept(failure));
         }
     }

@@ -3,6 +3,7 @@ package io.epochstore.node.cache;
 import io.epochstore.client.Failed;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.rpc.Transport;
 import io.epochstore.core.runtime.EventLoop;
@@ -39,15 +40,20 @@ public record EntryClient(EventLoop loop, Transport transport, EntryPlacement pl
      * @param minSize the value's size if it is known, so that replicas refuse at once what does not fit; otherwise 0
      */
     public EntryWriter createWriter(Digest key, long minSize) {
-        return new EntryWriter(this, key, minSize, false);
+        return new EntryWriter(this, Namespace.DEFAULT_ID, key, minSize, false);
     }
 
     public void writeValue(Digest key, byte[] value, Consumer<@Nullable Failed> callback) {
-        writeFromOffset(createWriter(key, value.length), new Payload(value), 0, callback);
+        writeValue(Namespace.DEFAULT_ID, key, value, callback);
+    }
+
+    /** Writes a value that counts against the namespace {@code namespaceId}. */
+    public void writeValue(long namespaceId, Digest key, byte[] value, Consumer<@Nullable Failed> callback) {
+        writeFromOffset(new EntryWriter(this, namespaceId, key, value.length, false), new Payload(value), 0, callback);
     }
 
     public void deleteEntry(Digest key, Consumer<@Nullable Failed> callback) {
-        new EntryWriter(this, key, 0, true).writeChunk(new byte[0], true, callback);
+        new EntryWriter(this, Namespace.DEFAULT_ID, key, 0, true).writeChunk(new byte[0], true, callback);
     }
 
     private static void writeFromOffset(

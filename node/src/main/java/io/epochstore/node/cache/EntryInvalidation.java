@@ -3,7 +3,7 @@ package io.epochstore.node.cache;
 import io.epochstore.client.Failed;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
-import io.epochstore.core.message.EntryId;
+import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryRequest.WriteEntryChunk;
 import io.epochstore.core.message.ErrorCode;
 import io.epochstore.core.message.Response;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryInvalidation {
     private final EntryClient client;
-    private final EntryId id;
+    private final EntryHeader header;
     private final Set<Endpoint> acknowledgers;
     private final List<Endpoint> members;
     private final Consumer<@Nullable Failed> callback;
@@ -36,26 +36,26 @@ final class EntryInvalidation {
     /** {@code candidates} are the nodes that should have stored the value, of which {@code holders} have. */
     EntryInvalidation(
             EntryClient client,
-            EntryId id,
+            EntryHeader header,
             List<Endpoint> holders,
             Set<Endpoint> candidates,
             Consumer<@Nullable Failed> callback) {
         this.client = client;
-        this.id = id;
+        this.header = header;
         this.callback = callback;
         acknowledgers = new HashSet<>(holders);
         missingReplicas = candidates.stream()
                 .filter(node -> holders.size() < ReplicaSet.WRITE_QUORUM && !holders.contains(node))
                 .toList();
-        members = client.placement().listMembers(id.key()).stream()
+        members = client.placement().listMembers(header.id().key()).stream()
                 .map(NodeInfo::endpoint)
                 .toList();
     }
 
     void start() {
         List<Endpoint> targets = Stream.concat(
-                        client.placement().listWriteTargets(id.key()).stream(),
-                        client.placement().listRecentMembers(id.key()).stream())
+                        client.placement().listWriteTargets(header.id().key()).stream(),
+                        client.placement().listRecentMembers(header.id().key()).stream())
                 .map(NodeInfo::endpoint)
                 .filter(node -> !acknowledgers.contains(node))
                 .toList();
@@ -64,7 +64,7 @@ final class EntryInvalidation {
             return;
         }
         pendingCount = targets.size();
-        WriteEntryChunk request = WriteEntryChunk.createTombstone(id, -1);
+        WriteEntryChunk request = WriteEntryChunk.createTombstone(header, -1);
         for (Endpoint target : targets) {
             client.transport()
                     .sendRequest(

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the newest write of a key. It asks all possible holders at once, so that each of them sees the use and keeps the entry.
  * A write reaches two members of the set, so the answers of all nodes but one include it or its eviction. Fewer answers give a hit only
- * if a node has failed.
+ * if a node has failed. So does a key that only one node has, since the two that took a later write may have left the cluster.
  */
 final class EntryLookup {
     /** How long further answers may improve a hit, or reveal a single copy. */
@@ -49,6 +49,13 @@ final class EntryLookup {
     private int refusalCount;
     private int timeoutCount;
     private boolean hasFailedMember;
+
+    /** Whether a node in service, member or not, is unreachable. It may have the second copy. */
+    private boolean hasFailedNode;
+
+    /** The nodes that have reported any write of the key. */
+    private int writeReportCount;
+
     private @Nullable EntryHeader newest;
     private byte[] inlineValue = new byte[0];
     private EventLoop.@Nullable Timer stragglerTimer;
@@ -78,8 +85,9 @@ final class EntryLookup {
         for (NodeInfo node : nodes) {
             if (client.placement().isResponsive(node)) {
                 sources.add(node.endpoint());
-                sendLookup(node.endpoint());
+                sendLookup(node);
             } else {
+                hasFailedNode |= EntryPlacement.isInService(node);
                 hasFailedMember |= members.contains(node.endpoint());
             }
         }
@@ -88,23 +96,25 @@ final class EntryLookup {
         }
     }
 
-    private void sendLookup(Endpoint source) {
+    private void sendLookup(NodeInfo node) {
         pendingCount++;
         client.transport()
                 .sendRequest(
-                        source,
+                        node.endpoint(),
                         Lane.INTERACTIVE,
                         new LookUpEntry(key),
                         TIMEOUT_NANOS,
-                        response -> handleResponse(source, response));
+                        response -> handleResponse(node, response));
     }
 
-    private void handleResponse(Endpoint source, Response response) {
+    private void handleResponse(NodeInfo node, Response response) {
         if (isFinished) {
             return;
         }
         pendingCount--;
+        Endpoint source = node.endpoint();
         if (response instanceof Response.Failure failure) {
+            hasFailedNode |= !isRefusal(failure) && EntryPlacement.isInService(node);
             recordFailure(source, failure);
         } else if (members.contains(source)) {
             memberAnswerCount++;
@@ -114,7 +124,7 @@ final class EntryLookup {
         }
         if (pendingCount == 0 || (hasQuorum() && (!awaitsConfirmation || isConfirmed()))) {
             finish();
-        } else if (hasQuorum() && stragglerTimer == null) {
+        } else if (hasQuorum() && stragglerTimer == null && !lacksSecondCopy()) {
             stragglerTimer = client.loop().schedule(STRAGGLER_DELAY_NANOS, this::finish);
         }
     }
@@ -133,8 +143,11 @@ final class EntryLookup {
         EntryHeader header = entry.header();
         if (header.isEvictionBound()) {
             evictionBounds.add(header);
-        } else if (newest == null || !newest.isNewerThan(header.id())) {
-            if (!header.equals(newest)) {
+            return;
+        }
+        writeReportCount++;
+        if (newest == null || !newest.isNewerThan(header.id())) {
+            if (newest == null || header.isNewerThan(newest.id())) {
                 holders.clear();
             }
             holders.add(source);
@@ -154,6 +167,11 @@ final class EntryLookup {
         return holders.stream().filter(members::contains).count() >= ReplicaSet.WRITE_QUORUM;
     }
 
+    /** Whether only one node has the key, and no failure explains that. */
+    private boolean lacksSecondCopy() {
+        return writeReportCount == 1 && !hasFailedNode && findCandidate() != null;
+    }
+
     private void finish() {
         if (stragglerTimer != null) {
             stragglerTimer.cancel();
@@ -167,12 +185,12 @@ final class EntryLookup {
 
     /** A single copy may have been replaced on former members that this process does not know. Returns whether it has asked any. */
     private boolean tryExtendLookup() {
-        if (isExtended || !awaitsConfirmation || hasFailedMember || holders.size() != 1 || findHit() == null) {
+        if (isExtended || !awaitsConfirmation || hasFailedMember || holders.size() != 1 || findCandidate() == null) {
             return false;
         }
         isExtended = true;
         List<NodeInfo> nodes = client.placement().listPossibleFormerMembers(key);
-        nodes.forEach(node -> sendLookup(node.endpoint()));
+        nodes.forEach(this::sendLookup);
         return !nodes.isEmpty();
     }
 
@@ -195,11 +213,11 @@ final class EntryLookup {
         if (newest != null && !newest.isTombstone() && countNewerEvictions(newest) >= ReplicaSet.WRITE_QUORUM) {
             deleteCopies(newest);
         }
-        EntryHeader header = findHit();
+        EntryHeader header = lacksSecondCopy() ? null : findCandidate();
         return header == null ? null : new EntryReader(client, header, inlineValue, sources);
     }
 
-    private @Nullable EntryHeader findHit() {
+    private @Nullable EntryHeader findCandidate() {
         if (newest == null || newest.isTombstone()) {
             return null;
         }
@@ -216,7 +234,7 @@ final class EntryLookup {
 
     /** This lookup has marked the copies as used, so they would otherwise outlast the nodes that know of the eviction. */
     private void deleteCopies(EntryHeader header) {
-        WriteEntryChunk request = WriteEntryChunk.createTombstone(header.id(), 1);
+        WriteEntryChunk request = WriteEntryChunk.createTombstone(header, 1);
         holders.forEach(
                 holder -> client.transport().sendRequest(holder, request.getLane(), request, TIMEOUT_NANOS, _ -> {}));
     }

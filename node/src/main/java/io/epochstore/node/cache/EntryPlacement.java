@@ -79,6 +79,11 @@ public final class EntryPlacement {
         return node.health() == NodeHealth.UP && !isSuspected.test(node.id());
     }
 
+    /** Whether the silence of {@code node} is a failure. In any other state, an operator may have stopped it. */
+    static boolean isInService(NodeInfo node) {
+        return node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING;
+    }
+
     /** Returns the current set, responsive or not. */
     List<NodeInfo> listMembers(Digest key) {
         ClusterMap currentMap = map;

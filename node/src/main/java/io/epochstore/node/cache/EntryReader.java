@@ -1,6 +1,7 @@
 package io.epochstore.node.cache;
 
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryRequest.ReadEntryChunk;
 import io.epochstore.core.message.ErrorCode;
@@ -85,6 +86,9 @@ public final class EntryReader {
         }
 
         void askNextSource() {
+            if (unaskedSources.isEmpty()) {
+                addNewHolders();
+            }
             Endpoint source = unaskedSources.pollFirst();
             if (source != null) {
                 pendingCount++;
@@ -92,6 +96,17 @@ public final class EntryReader {
                 sendRequest(source);
             } else if (pendingCount == 0) {
                 callback.accept(null);
+            }
+        }
+
+        /** The nodes that the lookup knew may have handed the entry over since. */
+        private void addNewHolders() {
+            for (NodeInfo node :
+                    client.placement().listPossibleHolders(header.id().key())) {
+                if (client.placement().isResponsive(node) && !sources.contains(node.endpoint())) {
+                    sources.add(node.endpoint());
+                    unaskedSources.add(node.endpoint());
+                }
             }
         }
 

@@ -3,6 +3,8 @@ package io.epochstore.node.cache;
 import io.epochstore.client.Failed;
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.EntryHeader;
@@ -39,6 +41,7 @@ public final class EntryWriter {
             new Failed(ErrorCode.OVERLOADED, "too few replicas of the key have reported its last write");
 
     private final EntryClient client;
+    private final long namespaceId;
     private final long minSize;
     private final boolean isTombstone;
 
@@ -49,7 +52,10 @@ public final class EntryWriter {
     private List<Endpoint> replicas;
     private long offset;
 
-    EntryWriter(EntryClient client, Digest key, long minSize, boolean isTombstone) {
+    EntryWriter(EntryClient client, long namespaceId, Digest key, long minSize, boolean isTombstone) {
+        // The files of a namespace's entries have names that a node would not know after a rollback.
+        ClusterMap map = client.placement().findMap();
+        this.namespaceId = map != null && map.clusterVersion() >= 5 ? namespaceId : Namespace.DEFAULT_ID;
         this.client = client;
         this.minSize = minSize;
         this.isTombstone = isTombstone;
@@ -138,7 +144,7 @@ public final class EntryWriter {
             this.isLast = isLast;
             this.mayRestart = mayRestart;
             this.callback = callback;
-            var header = new EntryHeader(id, Math.max(minSize, offset + content.length), isTombstone);
+            var header = new EntryHeader(id, Math.max(minSize, offset + content.length), isTombstone, namespaceId);
             request = new WriteEntryChunk(header, 0, offset, isLast, new Payload(content));
         }
 
@@ -244,7 +250,7 @@ public final class EntryWriter {
             replicas = acknowledgers;
             offset += content.length;
             if (isLast && !acknowledgers.isEmpty()) {
-                new EntryInvalidation(client, id, acknowledgers, candidates, callback).start();
+                new EntryInvalidation(client, request.header(), acknowledgers, candidates, callback).start();
             } else {
                 callback.accept(acknowledgers.isEmpty() ? failure : null);
             }

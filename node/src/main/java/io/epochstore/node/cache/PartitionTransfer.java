@@ -25,6 +25,9 @@ final class PartitionTransfer {
     /** The pause after each chunk follows from this rate, which keeps a handoff from competing with clients. */
     private static final long MAX_BYTES_PER_SECOND = 16 << 20;
 
+    /** The second copy of a newer entry may still be in transit. */
+    private static final long MIN_SINGLE_COPY_IDLE_MILLIS = TimeUnit.NANOSECONDS.toMillis(EntryWriter.TIMEOUT_NANOS);
+
     private final EntryClient client;
     private final EntryServer server;
     private final ClusterMap map;
@@ -94,18 +97,33 @@ final class PartitionTransfer {
             callback.accept(List.of());
             return;
         }
-        offers = batch.stream()
-                .filter(offer ->
-                        !result.unconfirmedIds().contains(offer.header().id()))
-                .toList();
+        offers = new ArrayList<>();
+        List<WriteEntryChunk> tombstones = new ArrayList<>();
+        for (Offer offer : batch) {
+            if (!result.singleCopyIds().contains(offer.header().id())) {
+                if (!result.unconfirmedIds().contains(offer.header().id())) {
+                    offers.add(offer);
+                }
+            } else if (offer.idleMillis() >= MIN_SINGLE_COPY_IDLE_MILLIS) {
+                // Its mere removal would expose the older values that other nodes may have.
+                WriteEntryChunk tombstone = WriteEntryChunk.createTombstone(offer.header(), 1);
+                tombstones.add(tombstone);
+                offers.add(new Offer(tombstone.header(), offer.idleMillis()));
+            }
+        }
         shouldDrop &= result.isComplete();
         batchTargets.addAll(targets);
-        if (result.isComplete() && offers.size() < batch.size()) {
-            server.runOnDiskThread(
-                    () -> result.unconfirmedIds().forEach(server.getStore()::removeEntry), this::offerBatch);
-        } else {
+        Set<EntryId> removedIds = result.isComplete() ? result.unconfirmedIds() : Set.of();
+        if (removedIds.isEmpty() && tombstones.isEmpty()) {
             offerBatch();
+            return;
         }
+        server.runOnDiskThread(
+                () -> {
+                    removedIds.forEach(server.getStore()::removeEntry);
+                    tombstones.forEach(server.getStore()::handleRequest);
+                },
+                this::offerBatch);
     }
 
     private void offerBatch() {

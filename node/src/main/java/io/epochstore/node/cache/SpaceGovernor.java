@@ -1,11 +1,13 @@
 package io.epochstore.node.cache;
 
 import io.epochstore.core.map.ClusterMap;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.runtime.EventLoop;
 import io.epochstore.core.settings.Setting;
 import io.epochstore.node.cache.store.EntryStore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 
 /**
  * Limits the entries to {@code cache_size}, and to half of the space that is free for blobs. The blob store counts the entries'
@@ -45,6 +47,11 @@ public final class SpaceGovernor {
     }
 
     public void adoptMap(ClusterMap map) {
+        if (map.clusterVersion() >= 5) {
+            store.setQuotas(map.namespaces().listNamespaces().stream()
+                    .filter(namespace -> namespace.quotaBytes() != 0)
+                    .collect(Collectors.toMap(Namespace::id, Namespace::quotaBytes)));
+        }
         long oldSettingBytes = settingBytes;
         settingBytes = map.settings().getValue(Setting.CACHE_SIZE);
         if (settingBytes != oldSettingBytes) {

@@ -26,8 +26,10 @@ import io.epochstore.testkit.SimulatedTransport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -38,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reads, writes and handoff of entries among six nodes, on simulated time. Nodes 0 to 2 are the first replicas. */
@@ -63,6 +66,7 @@ class EntryReplicationTest {
     private final List<Node> nodes = new ArrayList<>();
     private final Set<Integer> suspectedIds = new HashSet<>();
     private final long[] incarnations = new long[NODE_COUNT];
+    private final Map<Integer, NodeState> states = new HashMap<>();
     private long epoch;
 
     @BeforeEach
@@ -410,6 +414,64 @@ class EntryReplicationTest {
         assertThat(readValue(KEY)).isNull();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"DRAINED", "RETIRED", "MAINTENANCE"})
+    void returnsNoValueWhoseReplacementOnlyStoppedNodesKnow(NodeState state) {
+        replaceAndEvictWithoutNode2();
+        for (int nodeId : List.of(0, 1)) {
+            states.put(nodeId, state);
+            suspectedIds.add(nodeId);
+            nodes.get(nodeId).loop().kill();
+        }
+
+        publishSet(List.of(), 3, 4, 2);
+
+        assertThat(readValue(KEY)).as("before the handoff").isNull();
+        scheduler.runFor(HANDOFF_DURATION);
+        assertThat(readValue(KEY)).as("after the handoff").isNull();
+        scheduler.runFor(HANDOFF_DURATION.plusNanos(EntryHandoff.REOFFER_INTERVAL_NANOS));
+        suspectedIds.addAll(List.of(3, 4));
+        assertThat(readValue(KEY)).as("from its first holder alone").isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void handsOverOnlyACurrentValueAfterARestartDuringTheHandoff(boolean isReplaced) {
+        byte[] value = createValue(10);
+        if (isReplaced) {
+            replaceAndEvictWithoutNode2();
+        } else {
+            writeValue(KEY, value);
+            scheduler.runFor(HANDOFF_DURATION.multipliedBy(2));
+        }
+        ClusterMap oldMap = getClient().placement().findMap();
+        publishSet(List.of(), 3, 4, 2);
+        List.of(0, 1, 2)
+                .forEach(nodeId -> nodes.get(nodeId).client().placement().adoptMap(oldMap));
+        Node holder = nodes.get(2);
+
+        var restartedClient = new EntryClient(
+                holder.loop(), holder.transport(), startGateway().placement());
+        new EntryHandoff(getEndpoint(2).name(), restartedClient, holder.server()).start();
+        scheduler.runFor(HANDOFF_DURATION);
+
+        suspectedIds.addAll(List.of(0, 1, 2));
+        assertThat(readValue(KEY)).isEqualTo(isReplaced ? null : value);
+    }
+
+    @Test
+    void completesADownloadWhoseReplicasHaveHandedTheEntryOver() {
+        byte[] value = createValue(3 * CHUNK_BYTES);
+        writeValue(KEY, value);
+        EntryReader reader = lookUpEntry(KEY);
+
+        publishSet(List.of(), 3, 4, 5);
+        scheduler.runFor(HANDOFF_DURATION);
+
+        assertThat(listEntryCounts()).containsExactly(0, 0, 0, 1, 1, 1);
+        assertThat(this.<byte[]>waitForResult(reader::readValue)).isEqualTo(value);
+    }
+
     @Test
     void givesANewMemberAValueThatOneReplicaHasEvicted() {
         writeValue(KEY, createValue(10));
@@ -528,6 +590,17 @@ class EntryReplicationTest {
         gatewayLoop.shiftWallClock(-3_600_000);
     }
 
+    /** Leaves a replaced value on node 2, and only eviction bounds on nodes 0 and 1. */
+    private void replaceAndEvictWithoutNode2() {
+        writeValue(KEY, createValue(10));
+        scheduler.runFor(HANDOFF_DURATION);
+        suspectedIds.add(2);
+        writeValue(KEY, createValue(10));
+        List.of(0, 1).forEach(this::evictEntries);
+        scheduler.runFor(HANDOFF_DURATION);
+        suspectedIds.clear();
+    }
+
     private void evictEntries(int nodeId) {
         EntryStore store = nodes.get(nodeId).store();
         store.setLimit(0);
@@ -547,7 +620,7 @@ class EntryReplicationTest {
                         new UUID(0, nodeId),
                         incarnations[nodeId],
                         0,
-                        NodeState.ACTIVE,
+                        states.getOrDefault(nodeId, NodeState.ACTIVE),
                         NodeHealth.UP,
                         0))
                 .toList();

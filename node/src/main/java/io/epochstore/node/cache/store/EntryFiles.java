@@ -1,6 +1,7 @@
 package io.epochstore.node.cache.store;
 
 import io.epochstore.core.Digest;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryId;
 import java.io.EOFException;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * The disk format of cache entries. Thread-safe; every method blocks.
  *
  * <p>An entry is the file {@code v1/SHARD/KEY-TIMESTAMP-NONCE-SIZE}, where the shard is the key's first byte and the size of a
- * tombstone is {@code deleted}. Its modification time is its last use. Each chunk is followed by a CRC32C of the ID, the
+ * tombstone is {@code deleted}. The name ends with {@code -NAMESPACE_ID}, except in {@code default}. Its modification time is its last use. Each chunk is followed by a CRC32C of the ID, the
  * offset and the bytes. Nothing is synced: what a power loss tears fails the check of the length or of a checksum.
  */
 final class EntryFiles {
@@ -38,7 +39,8 @@ final class EntryFiles {
     private static final int BLOCK_BYTES = 4096;
     private static final HexFormat HEX = HexFormat.of();
     private static final Pattern FILE_NAME =
-            Pattern.compile("([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})-(0|[1-9]\\d{0,9}|" + TOMBSTONE_SIZE + ")");
+            Pattern.compile("([0-9a-f]{64})-([0-9a-f]{16})-([0-9a-f]{16})-(0|[1-9]\\d{0,9}|" + TOMBSTONE_SIZE
+                    + ")(?:-([0-9a-f]{16}))?");
 
     private final Path root;
 
@@ -173,7 +175,9 @@ final class EntryFiles {
                 HexFormat.fromHexDigitsToLong(matcher.group(2)),
                 HexFormat.fromHexDigitsToLong(matcher.group(3)));
         boolean isTombstone = matcher.group(4).equals(TOMBSTONE_SIZE);
-        return new EntryHeader(id, isTombstone ? 0 : Long.parseLong(matcher.group(4)), isTombstone);
+        long namespaceId =
+                matcher.group(5) == null ? Namespace.DEFAULT_ID : HexFormat.fromHexDigitsToLong(matcher.group(5));
+        return new EntryHeader(id, isTombstone ? 0 : Long.parseLong(matcher.group(4)), isTombstone, namespaceId);
     }
 
     private Path getShardPath(int shard) {
@@ -181,7 +185,10 @@ final class EntryFiles {
     }
 
     private Path getPath(EntryHeader header) {
-        return getPath(header.id(), header.isTombstone() ? TOMBSTONE_SIZE : Long.toString(header.size()));
+        String size = header.isTombstone() ? TOMBSTONE_SIZE : Long.toString(header.size());
+        long namespaceId = header.namespaceId();
+        return getPath(
+                header.id(), namespaceId == Namespace.DEFAULT_ID ? size : size + "-" + HEX.toHexDigits(namespaceId));
     }
 
     private Path getPath(EntryId id, String suffix) {

@@ -5,15 +5,12 @@ import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryId;
 import io.epochstore.core.message.EntryRequest.Offer;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,66 +28,52 @@ final class EntryIndex {
     /** The precision of the order of eviction after a restart. */
     static final long USE_SAVE_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
-    /** The default of ext4. Entries then take no larger a share of the inodes than the limit is of the disk. */
-    private static final int BYTES_PER_INODE = 16 << 10;
-
-    private static final class Entry {
-        final EntryHeader header;
-        long useMillis;
-        long savedUseMillis;
-
-        /** Orders the uses of one millisecond. */
-        long useSequence;
-
-        boolean hasBeenRead;
-
-        Entry(EntryHeader header) {
-            this.header = header;
-        }
-    }
-
-    private final int maxEntryCount;
     private final EvictionTable evictions;
-    private final NavigableMap<EntryId, Entry> entries = new TreeMap<>();
-    private final NavigableSet<Entry> entriesByUse = new TreeSet<>(
-            Comparator.<Entry>comparingLong(entry -> entry.useMillis).thenComparingLong(entry -> entry.useSequence));
-    private final Set<Entry> replacedEntries = new LinkedHashSet<>();
+    private final NavigableMap<EntryId, IndexedEntry> entries = new TreeMap<>();
+    private final NamespaceShares shares;
+    private final Set<IndexedEntry> replacedEntries = new LinkedHashSet<>();
     private long lastUseSequence;
-    private long entryBytes;
-    private long reservedBytes;
-    private long limitBytes;
 
     EntryIndex(int maxEntryCount, EvictionTable evictions) {
         this.evictions = evictions;
-        this.maxEntryCount = maxEntryCount;
+        shares = new NamespaceShares(maxEntryCount);
     }
 
     synchronized EntryUsage getUsage() {
-        return new EntryUsage(entries.size(), entryBytes + reservedBytes, limitBytes);
+        return new EntryUsage(entries.size(), shares.getUsedBytes(), shares.getLimitBytes());
     }
 
     synchronized void setLimit(long newLimitBytes) {
-        limitBytes = newLimitBytes;
+        shares.setLimit(newLimitBytes);
+    }
+
+    synchronized void setQuotas(Map<Long, Long> quotas) {
+        shares.setQuotas(quotas);
     }
 
     /** Counts space for a value that is not complete, or with a negative {@code byteCount} releases it. */
-    synchronized void addReservedBytes(long byteCount) {
-        reservedBytes += byteCount;
+    synchronized void addReservedBytes(long namespaceId, long byteCount) {
+        shares.addPartialBytes(namespaceId, byteCount);
+    }
+
+    /** See {@link NamespaceShares#hasShareFor}. */
+    synchronized boolean hasShareFor(EntryHeader header, long unwrittenBytes) {
+        return shares.hasShareFor(header, unwrittenBytes);
     }
 
     synchronized @Nullable EntryHeader findNewest(Digest key) {
-        Map.Entry<EntryId, Entry> newest = entries.floorEntry(EntryId.createUpperBound(key));
+        Map.Entry<EntryId, IndexedEntry> newest = entries.floorEntry(EntryId.createUpperBound(key));
         return newest != null && newest.getKey().key().equals(key) ? newest.getValue().header : null;
     }
 
     synchronized @Nullable EntryHeader findEntry(EntryId id) {
-        Entry entry = entries.get(id);
+        IndexedEntry entry = entries.get(id);
         return entry == null ? null : entry.header;
     }
 
     synchronized List<Offer> listEntries(EntryId afterId, int maxCount, long nowMillis) {
         List<Offer> offers = new ArrayList<>();
-        for (Entry entry : entries.tailMap(afterId, false).values()) {
+        for (IndexedEntry entry : entries.tailMap(afterId, false).values()) {
             if (offers.size() == maxCount) {
                 break;
             }
@@ -103,18 +86,17 @@ final class EntryIndex {
 
     /** Whether an entry that was last used at {@code useMillis} would not be the next to be evicted. */
     synchronized boolean wouldKeep(EntryHeader header, long useMillis) {
-        return fitsLimits(EntryFiles.countDiskBytes(header.size()), 1)
-                || (!entriesByUse.isEmpty() && entriesByUse.first().useMillis < useMillis);
+        return shares.wouldKeep(header, useMillis);
     }
 
     /** Makes the entry the most recently used. Returns whether the caller is to save that time. */
     synchronized boolean recordRead(EntryId id, long nowMillis) {
-        Entry entry = entries.get(id);
+        IndexedEntry entry = entries.get(id);
         if (entry == null) {
             return false;
         }
         entry.hasBeenRead = true;
-        setUseTime(entry, nowMillis);
+        shares.setUseTime(entry, nowMillis, ++lastUseSequence);
         if (nowMillis - entry.savedUseMillis < USE_SAVE_INTERVAL_MILLIS) {
             return false;
         }
@@ -124,17 +106,19 @@ final class EntryIndex {
 
     /** Adds an entry, and removes all but the newest write of its key, except those that a client may be downloading. */
     synchronized List<EntryHeader> addEntry(EntryHeader header, long useMillis) {
-        var added = new Entry(header);
+        var added = new IndexedEntry(header);
         if (entries.putIfAbsent(header.id(), added) != null) {
             return List.of();
         }
-        entryBytes += EntryFiles.countDiskBytes(header.size());
         added.savedUseMillis = useMillis;
-        setUseTime(added, useMillis);
+        added.useMillis = useMillis;
+        added.useSequence = ++lastUseSequence;
+        shares.addEntry(added);
 
         List<EntryHeader> removed = new ArrayList<>();
-        List<Entry> writes = listWrites(EntryId.createUpperBound(header.id().key()));
-        for (Entry replaced : writes.subList(0, writes.size() - 1)) {
+        List<IndexedEntry> writes =
+                listWrites(EntryId.createUpperBound(header.id().key()));
+        for (IndexedEntry replaced : writes.subList(0, writes.size() - 1)) {
             if (replaced.hasBeenRead && !replaced.header.isInline()) {
                 replacedEntries.add(replaced);
             } else {
@@ -149,12 +133,13 @@ final class EntryIndex {
         return listWrites(id).stream().map(this::unlinkEntry).toList();
     }
 
-    /** Removes the least recently used entry if a limit is exceeded. */
+    /** Removes an entry if a limit is exceeded. */
     synchronized List<EntryHeader> evictEntry() {
-        if (fitsLimits(0, 0) || entriesByUse.isEmpty()) {
+        IndexedEntry victim = shares.findVictim();
+        if (victim == null) {
             return List.of();
         }
-        EntryId id = entriesByUse.first().header.id();
+        EntryId id = victim.header.id();
         evictions.recordEviction(id);
         return removeEntry(id);
     }
@@ -166,29 +151,16 @@ final class EntryIndex {
                 .toList();
     }
 
-    private boolean fitsLimits(long addedBytes, int addedCount) {
-        return entryBytes + reservedBytes + addedBytes <= limitBytes
-                && entries.size() + addedCount <= Math.min(maxEntryCount, limitBytes / BYTES_PER_INODE);
-    }
-
     /** Returns the writes of a key up to {@code lastId}, oldest first. */
-    private List<Entry> listWrites(EntryId lastId) {
+    private List<IndexedEntry> listWrites(EntryId lastId) {
         return List.copyOf(entries.subMap(EntryId.createLowerBound(lastId.key()), true, lastId, true)
                 .values());
     }
 
-    private void setUseTime(Entry entry, long useMillis) {
-        entriesByUse.remove(entry);
-        entry.useMillis = useMillis;
-        entry.useSequence = ++lastUseSequence;
-        entriesByUse.add(entry);
-    }
-
-    private EntryHeader unlinkEntry(Entry entry) {
+    private EntryHeader unlinkEntry(IndexedEntry entry) {
         entries.remove(entry.header.id());
-        entriesByUse.remove(entry);
+        shares.removeEntry(entry);
         replacedEntries.remove(entry);
-        entryBytes -= EntryFiles.countDiskBytes(entry.header.size());
         return entry.header;
     }
 }

@@ -16,6 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -76,6 +77,11 @@ public final class EntryStore {
     /** Sets the disk space that entries may take. Does not block: the next write or {@link #reclaimSpace} evicts. */
     public void setLimit(long limitBytes) {
         index.setLimit(limitBytes);
+    }
+
+    /** Sets the quotas in bytes, by namespace ID, which {@link NamespaceShares} turns into limits. Does not block. */
+    public void setQuotas(Map<Long, Long> quotas) {
+        index.setQuotas(quotas);
     }
 
     /** Returns up to {@code maxCount} indexed entries that follow {@code afterId}. Does not block. */
@@ -221,14 +227,20 @@ public final class EntryStore {
                 || chunk.idleMillis() < 0) {
             return new Failure(ErrorCode.INVALID_REQUEST, "inconsistent chunk: " + chunk);
         }
-        return checkSize(header.size());
+        return checkSize(header, header.size() - chunk.offset());
     }
 
     /** A value may take half of the limit, so that it cannot evict everything else. */
-    private @Nullable Failure checkSize(long size) {
+    private @Nullable Failure checkSize(EntryHeader header, long unwrittenBytes) {
+        long size = header.size();
         long limitBytes = index.getUsage().limitBytes();
         if (size <= EntryHeader.MAX_VALUE_BYTES && EntryFiles.countDiskBytes(size) <= limitBytes / 2) {
-            return null;
+            return header.isTombstone() || index.hasShareFor(header, unwrittenBytes)
+                    ? null
+                    : new Failure(
+                            ErrorCode.NO_SPACE,
+                            "size=%d exceeds the share of the node's cache that the namespace has by its quota"
+                                    .formatted(size));
         }
         return new Failure(
                 ErrorCode.NO_SPACE,
@@ -251,11 +263,11 @@ public final class EntryStore {
             EntryHeader newest = findNewest(header.id().key());
             EntryHeader latest =
                     newest == null ? evictions.findBound(header.id().key()) : newest;
-            if (header.equals(newest)) {
+            if (newest != null && header.id().equals(newest.id())) {
                 heldIds.add(header.id());
             } else if (latest != null && !header.isNewerThan(latest.id())) {
                 supersededIds.add(header.id());
-            } else if (checkSize(header.size()) == null
+            } else if (checkSize(header, header.size()) == null
                     && (newest != null || index.wouldKeep(header, readMillis() - offer.idleMillis()))) {
                 missingIds.add(header.id());
             }

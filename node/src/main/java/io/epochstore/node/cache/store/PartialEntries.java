@@ -15,12 +15,14 @@ final class PartialEntries {
 
     /** Guarded by its own monitor. */
     private static final class PartialEntry {
+        final long namespaceId;
         long length;
         long reservedBytes;
         long lastWriteMillis;
         boolean isClosed;
 
-        PartialEntry(long nowMillis) {
+        PartialEntry(long namespaceId, long nowMillis) {
+            this.namespaceId = namespaceId;
             lastWriteMillis = nowMillis;
         }
     }
@@ -48,7 +50,8 @@ final class PartialEntries {
     boolean appendChunk(WriteEntryChunk chunk, long nowMillis, Committer committer) throws IOException {
         EntryId id = chunk.header().id();
         PartialEntry partial = chunk.offset() == 0
-                ? partialEntries.computeIfAbsent(id, _ -> new PartialEntry(nowMillis))
+                ? partialEntries.computeIfAbsent(
+                        id, _ -> new PartialEntry(chunk.header().namespaceId(), nowMillis))
                 : partialEntries.get(id);
         if (partial == null) {
             return false;
@@ -61,6 +64,9 @@ final class PartialEntries {
                 writeChunk(partial, chunk);
                 partial.lastWriteMillis = nowMillis;
                 if (chunk.isLast()) {
+                    // Counted twice, the value would evict more than it needs.
+                    index.addReservedBytes(partial.namespaceId, -partial.reservedBytes);
+                    partial.reservedBytes = 0;
                     committer.commitEntry();
                     closeEntry(id, partial);
                 }
@@ -88,7 +94,7 @@ final class PartialEntries {
         EntryHeader header = chunk.header();
         partial.length += chunk.payload().getLength();
         long diskBytes = EntryFiles.countDiskBytes(partial.length);
-        index.addReservedBytes(diskBytes - partial.reservedBytes);
+        index.addReservedBytes(partial.namespaceId, diskBytes - partial.reservedBytes);
         partial.reservedBytes = diskBytes;
         files.writeChunk(header.id(), chunk.offset(), chunk.payload().toArray());
     }
@@ -103,7 +109,7 @@ final class PartialEntries {
 
     private void closeEntry(EntryId id, PartialEntry partial) {
         partial.isClosed = true;
-        index.addReservedBytes(-partial.reservedBytes);
+        index.addReservedBytes(partial.namespaceId, -partial.reservedBytes);
         partialEntries.remove(id);
     }
 }

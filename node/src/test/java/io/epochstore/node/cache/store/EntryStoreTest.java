@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.epochstore.core.Digest;
 import io.epochstore.core.Payload;
+import io.epochstore.core.map.Namespace;
 import io.epochstore.core.message.EntryHeader;
 import io.epochstore.core.message.EntryId;
 import io.epochstore.core.message.EntryRequest.LookUpEntry;
@@ -20,12 +21,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EntryStoreTest {
     /** With its checksum, such a value takes 16 KiB. */
@@ -86,6 +90,47 @@ class EntryStoreTest {
         store.loadEntries();
         store.reclaimSpace();
         assertThat(listPresentKeys(5)).hasSize(2);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1, 100000, 10, 7",
+        "16000, 100000, 10, 6",
+        "1, 1000000000, 10, 32",
+        "300000, 1000000000, 10, 1",
+        "1, 1000000000, 56, 8",
+        "16000, 1000000000, 56, 8"
+    })
+    void evictsOnlyTheOwnEntriesOfANamespaceWithAQuota(int size, long quotaBytes, int otherCount, int expectedCount) {
+        store.setLimit(1 << 20);
+        store.setQuotas(Map.of(7L, quotaBytes));
+        IntStream.range(0, otherCount).forEach(key -> writeValue(key, createValue(VALUE_BYTES)));
+
+        IntStream.range(100, 200).forEach(key -> writeToNamespace(7, key, size));
+
+        assertThat(listPresentKeys(100)).hasSize(otherCount);
+        assertThat(listPresentKeys(200)).hasSize(otherCount + expectedCount).contains(199);
+    }
+
+    @Test
+    void keepsTheReservationOfANamespaceThroughARestart() {
+        writeToNamespace(7, 0, VALUE_BYTES);
+
+        openStore();
+        store.setLimit(1 << 20);
+        store.setQuotas(Map.of(7L, 1L << 30, 8L, 1L << 30));
+        store.loadEntries();
+        IntStream.range(1, 100).forEach(key -> writeValue(key, createValue(VALUE_BYTES)));
+        IntStream.range(100, 200).forEach(key -> writeToNamespace(8, key, 1));
+
+        assertThat(listPresentKeys(200)).hasSize(1 + 56 + 4).contains(0, 99, 199);
+    }
+
+    @Test
+    void refusesAValueAboveTheQuota() {
+        store.setQuotas(Map.of(Namespace.DEFAULT_ID, 10_000L));
+
+        assertFailure(store.handleRequest(createChunk(createId(0), createValue(VALUE_BYTES), 0)), ErrorCode.NO_SPACE);
     }
 
     @Test
@@ -240,6 +285,15 @@ class EntryStoreTest {
             assertThat(store.handleRequest(createChunk(id, value, offset))).isEqualTo(Response.DONE);
         }
         return id;
+    }
+
+    private void writeToNamespace(long namespaceId, int key, int size) {
+        var header = new EntryHeader(createId(key), size, false, namespaceId);
+        for (int offset = 0; offset < size; offset += CHUNK_BYTES) {
+            var payload = new Payload(createValue(header.getChunkLength(offset)));
+            assertThat(store.handleRequest(new WriteEntryChunk(header, 0, offset, header.isLastChunk(offset), payload)))
+                    .isEqualTo(Response.DONE);
+        }
     }
 
     private Response lookUpEntry(int key) {
