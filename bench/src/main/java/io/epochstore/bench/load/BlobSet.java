@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -38,6 +39,10 @@ public final class BlobSet {
 
     private static final long TARGET_IN_FLIGHT_BYTES = 64 << 20;
     private static final int CHECK_BATCH_SIZE = 256;
+
+    /** A renewal waits for an fsync and for the ledger's majority. */
+    private static final int CHECK_CONCURRENCY = 16;
+
     private static final int MAX_RETRIED_FAILURES = 5000;
 
     private final List<ClientInstance> instances;
@@ -97,8 +102,8 @@ public final class BlobSet {
     }
 
     /** Renews this generator's share of the preload. A check that fails is left to the next call. */
-    public void renewPreload(ProblemLog problems) {
-        checkExistence(this::streamPreload, "renewal", verdict -> verdict.status() != Verdict.Status.WRONG, problems);
+    public void renewPreload(RenewalLog renewals, ProblemLog problems) {
+        checkExistence(this::streamPreload, "renewal", renewals::startRenewal, problems);
     }
 
     /** Requires the blobs that were acknowledged before {@code endNanos} to be missing, and returns their number. */
@@ -107,7 +112,7 @@ public final class BlobSet {
                 index -> streamLog(instances.get(index).acknowledgedBlobs())
                         .takeWhile(blob -> blob.ackNanos() < endNanos)
                         .map(blob -> new KnownBlob(blob.digest(), -1, blob.ackNanos()));
-        checkExistence(expired, "expiry", Verdict::isOk, problems);
+        checkExistence(expired, "expiry", _ -> Verdict::isOk, problems);
         return IntStream.range(0, instances.size())
                 .mapToLong(index -> expired.apply(index).count())
                 .sum();
@@ -225,10 +230,11 @@ public final class BlobSet {
         return results;
     }
 
+    /** {@code startCheck} is called before each batch, and returns the test of its verdict. */
     private void checkExistence(
             IntFunction<Stream<KnownBlob>> blobsOfInstance,
             String step,
-            Predicate<Verdict> isAccepted,
+            Function<List<KnownBlob>, Predicate<Verdict>> startCheck,
             ProblemLog problems) {
         ClosedLoop.runInParallel(instances.size(), index -> {
             CheckedClient client = instances.get(index).createCheckedClient(catalog);
@@ -238,18 +244,18 @@ public final class BlobSet {
                             .apply(index)
                             .gather(Gatherers.windowFixed(CHECK_BATCH_SIZE))
                             .iterator(),
-                    1,
-                    (batch, onDone) ->
-                            runWithRetries(MAX_ATTEMPTS, handler -> client.findMissing(batch, handler), verdict -> {
-                                if (!isAccepted.test(verdict)) {
-                                    badCheckCount.incrementAndGet();
-                                    problems.addProblems(
-                                            step + " " + verdict.reason(),
-                                            1,
-                                            () -> step + " " + verdict.describeProblem());
-                                }
-                                onDone.run();
-                            }));
+                    CHECK_CONCURRENCY,
+                    (batch, onDone) -> {
+                        Predicate<Verdict> isAccepted = startCheck.apply(batch);
+                        runWithRetries(MAX_ATTEMPTS, handler -> client.findMissing(batch, handler), verdict -> {
+                            if (!isAccepted.test(verdict)) {
+                                badCheckCount.incrementAndGet();
+                                problems.addProblems(
+                                        step + " " + verdict.reason(), 1, () -> step + " " + verdict.describeProblem());
+                            }
+                            onDone.run();
+                        });
+                    });
         });
     }
 

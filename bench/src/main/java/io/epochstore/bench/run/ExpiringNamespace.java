@@ -6,6 +6,7 @@ import io.epochstore.bench.RunClock;
 import io.epochstore.bench.check.ProblemLog;
 import io.epochstore.bench.driver.BlobDriver;
 import io.epochstore.bench.load.BlobSet;
+import io.epochstore.bench.load.RenewalLog;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.OperationType;
 import java.time.Duration;
@@ -28,6 +29,7 @@ final class ExpiringNamespace implements AutoCloseable {
     private final ProblemLog problems;
     private final String name;
     private final int retentionSeconds;
+    private final RenewalLog renewals;
     private final ScheduledExecutorService renewer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("bench-renewer").daemon().factory());
 
@@ -37,6 +39,7 @@ final class ExpiringNamespace implements AutoCloseable {
         this.problems = problems;
         this.name = name;
         this.retentionSeconds = retentionSeconds;
+        renewals = new RenewalLog(System::nanoTime, retentionSeconds);
     }
 
     /** Creates the namespace, has all clients use it, writes the preload and starts its renewals. */
@@ -55,7 +58,7 @@ final class ExpiringNamespace implements AutoCloseable {
                     "the preload took %.0f s, over half of retention_s=%d", preloadSeconds, retentionSeconds);
         }
         var _ = renewer.scheduleAtFixedRate(
-                () -> blobs.renewPreload(problems),
+                () -> blobs.renewPreload(renewals, problems),
                 0,
                 RunClock.toNanos(retentionSeconds) / RENEWALS_PER_RETENTION,
                 TimeUnit.NANOSECONDS);
@@ -74,6 +77,10 @@ final class ExpiringNamespace implements AutoCloseable {
         long firstAckNanos = clock.readNanos() - retentionNanos + BlobDriver.computeTimeoutNanos(maxBlobBytes);
         Namespace namespace = generator.getObserver().getMap().namespaces().findByName(name);
         blobs.selectRetainedBlobs(Objects.requireNonNull(namespace).id(), firstAckNanos);
+        if (renewals.hasOverdueBatch()) {
+            blobs.renewPreload(renewals, problems);
+        }
+        renewals.checkNoneExpired();
         return blobs.checkExpiry(expiredEndNanos, problems);
     }
 

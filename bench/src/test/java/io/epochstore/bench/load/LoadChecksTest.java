@@ -13,6 +13,7 @@ import io.epochstore.bench.workload.Workload;
 import io.epochstore.net.NettyEventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,6 +97,26 @@ class LoadChecksTest {
 
         PreloadBarrier laterRun = new PreloadBarrier(LoadContext.create(workload, 1, instances, new Share(0, 3)));
         assertThatThrownBy(() -> laterRun.waitForGenerators(clock, 0)).hasMessageContaining("--index [1, 2] ");
+    }
+
+    @Test
+    void blamesTheStoreForAMissingBlobOnlyIfItWasRenewedInTime() {
+        var nowNanos = new AtomicLong();
+        var renewals = new RenewalLog(nowNanos::get, 30);
+        nowNanos.set(RunClock.toNanos(20));
+        blobs.renewPreload(renewals, problems);
+        store.defect = InMemoryStore.Defect.FALSE_MISSING;
+
+        nowNanos.set(RunClock.toNanos(49));
+        blobs.renewPreload(renewals, problems);
+        renewals.checkNoneExpired();
+        assertThat(blobs.getBadCheckCount()).isEqualTo(instances.size());
+
+        nowNanos.set(RunClock.toNanos(80));
+        assertThat(renewals.hasOverdueBatch()).isTrue();
+        blobs.renewPreload(renewals, problems);
+        assertThat(blobs.getBadCheckCount()).isEqualTo(instances.size());
+        assertThatThrownBy(renewals::checkNoneExpired).hasMessageContainingAll("invalid", "31 s", "retention_s=30");
     }
 
     @Test
