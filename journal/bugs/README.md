@@ -393,6 +393,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Build caches
 
+- [retire-revives-cache-entry](retire-revives-cache-entry.md)
+- [limited-token-evicts-cache-entries](limited-token-evicts-cache-entries.md)
+- [drain-truncates-cache-download](drain-truncates-cache-download.md)
 - [action-cache-misses-without-ledger](action-cache-misses-without-ledger.md)
 - [action-hit-outlasts-its-outputs](action-hit-outlasts-its-outputs.md)
 - [action-result-lookups-exhaust-heap](action-result-lookups-exhaust-heap.md)
@@ -419,6 +422,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 ## Command line and configuration
 
 - [empty-target-list-mirrors-into-source-cluster](empty-target-list-mirrors-into-source-cluster.md)
+- [patch-omits-selected-host](patch-omits-selected-host.md)
+- [unapproved-rack-blocks-add-all-pending](unapproved-rack-blocks-add-all-pending.md)
 - [admin-command-hangs-in-partial-response](admin-command-hangs-in-partial-response.md)
 - [ambiguous-units-and-encodings](ambiguous-units-and-encodings.md)
 - [backup-replaces-link](backup-replaces-link.md)
@@ -477,6 +482,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [many-generations-exceed-heartbeat](many-generations-exceed-heartbeat.md)
 - [drained-nodes-inflate-quota-usage](drained-nodes-inflate-quota-usage.md)
 - [stopped-node-exceeds-quota](stopped-node-exceeds-quota.md)
+- [namespace-dialogs-act-on-stale-state](namespace-dialogs-act-on-stale-state.md)
 - [dashboard-denies-accepted-retire](dashboard-denies-accepted-retire.md)
 - [dashboard-keeps-unknown-details](dashboard-keeps-unknown-details.md)
 - [dashboard-misstates-traffic](dashboard-misstates-traffic.md)
@@ -520,6 +526,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Tests and benchmarks
 
+- [slow-renewals-fail-expiry-benchmark](slow-renewals-fail-expiry-benchmark.md)
 - [bench-deletes-empty-directory](bench-deletes-empty-directory.md)
 - [bench-deletes-its-report](bench-deletes-its-report.md)
 - [burst-test-times-out](burst-test-times-out.md)

@@ -85,7 +85,8 @@ public final class NodeCommand {
             @Option(names = "--all-pending", description = "Also every PENDING node.") boolean isAllPending) {
         if (isAllPending) {
             options.selection.racks.addAll(connection.callAdmin(AdminClient::requireFreshNodes).stream()
-                    .map(NodeStatus::rack)
+                    .flatMap(node ->
+                            Stream.of(node.rack(), node.getRegisteredLabels().rack()))
                     .distinct()
                     .toList());
         }
@@ -146,7 +147,7 @@ public final class NodeCommand {
             name = "patch",
             description = {
                 "Take hosts through maintenance in safe batches, and run a command for each.",
-                "A selected node stands for its whole host. Without NAME, --host or --rack, all ACTIVE nodes are selected."
+                "A selected node stands for its whole host. Without NAME, --host or --rack, all hosts are selected."
             })
     void patchNodes(@Mixin RollingPatch patch) {
         if (patch.isDryRun) {
@@ -164,14 +165,19 @@ public final class NodeCommand {
         }
         try (AdminClient client = connection.resolveTarget().createAdminClient()) {
             List<NodeStatus> nodes = options.selection.hasGroups() ? client.requireFreshNodes() : List.of();
+            List<String> fillingNames = listFillingNames(client, type, options.selection, nodes);
             if (type != OperationType.RELABEL) {
-                options.selection.checkUnambiguous(nodes);
+                // A maintenance also waits until the group's other nodes are safe to stop.
+                options.selection.checkUnambiguous(
+                        nodes,
+                        node -> isApplicable(type, node)
+                                || fillingNames.contains(node.name())
+                                || (type == OperationType.MAINTENANCE && node.state() != NodeState.RETIRED));
             }
             List<String> applicableNames = type == OperationType.RESUME
                     ? ResumeSelection.selectNames(client, options.selection, nodes, options.isMaintenanceOnly)
                     : options.selection.resolveNames(nodes, node -> isApplicable(type, node));
-            List<String> names = Stream.concat(
-                            applicableNames.stream(), listFillingNames(client, type, options.selection, nodes).stream())
+            List<String> names = Stream.concat(applicableNames.stream(), fillingNames.stream())
                     .distinct()
                     .toList();
             boolean isGroupStop = type == OperationType.MAINTENANCE && options.selection.hasGroups();

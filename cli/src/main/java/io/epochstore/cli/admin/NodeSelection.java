@@ -50,10 +50,11 @@ final class NodeSelection {
                 .toList();
     }
 
-    /** Throws if a node is selected by its approved labels and not by its unapproved ones, or the reverse. */
-    void checkUnambiguous(List<NodeStatus> nodes) {
+    /** Throws if a node is selected by its approved labels and not by its unapproved ones, or the reverse, and {@code isRelevant} holds for it. */
+    void checkUnambiguous(List<NodeStatus> nodes, Predicate<NodeStatus> isRelevant) {
         rejectUnapprovedLabels(
                 nodes.stream()
+                        .filter(isRelevant)
                         .filter(node -> !names.contains(node.name())
                                 && isSelected(node.getApprovedLabels()) != isSelected(node.getRegisteredLabels()))
                         .toList(),

@@ -4,6 +4,7 @@ import io.epochstore.admin.api.AdminRoute;
 import io.epochstore.admin.api.OperationRequest;
 import io.epochstore.admin.api.OperationStatus;
 import io.epochstore.admin.client.AdminClient;
+import io.epochstore.admin.client.AdminException;
 import io.epochstore.admin.client.AdminResponse;
 import io.epochstore.cli.common.CommandException;
 import io.epochstore.cli.common.Connection;
@@ -23,6 +24,11 @@ import picocli.CommandLine.Option;
 
 /** Submits an operation on a namespace, or a purge. Before one that ends blobs, it says which, and asks on a terminal. */
 final class RetentionSubmitter {
+    /** A repair makes several epochs a second. */
+    private static final int MAX_EPOCH_MISMATCH_COUNT = 100;
+
+    private final BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
+
     @Mixin
     final OperationWaiter waiter = new OperationWaiter();
 
@@ -48,6 +54,13 @@ final class RetentionSubmitter {
 
     AdminResponse<OperationStatus> submitRequest(Connection connection, OperationRequest request) {
         return connection.callAdmin(client -> {
+            if (!isDryRun
+                    && !isConfirmed
+                    && request.namespace() != null
+                    && change.expectedEpoch == null
+                    && isInputTerminal()) {
+                return awaitResult(client, submitAsConfirmed(client, change.completeRequest(request, false)));
+            }
             AdminResponse<OperationStatus> preview =
                     client.sendRequest(AdminRoute.SUBMIT_OPERATION, change.completeRequest(request, true));
             if (isDryRun) {
@@ -60,6 +73,38 @@ final class RetentionSubmitter {
             return awaitResult(
                     client, client.sendRequest(AdminRoute.SUBMIT_OPERATION, change.completeRequest(request, false)));
         });
+    }
+
+    /** Submits at the epoch of a new preview, and asks again if the confirmed one does not cover that. */
+    private AdminResponse<OperationStatus> submitAsConfirmed(AdminClient client, OperationRequest request) {
+        NamespacePreview confirmed = null;
+        int mismatchCount = 0;
+        while (true) {
+            try {
+                NamespacePreview preview = NamespacePreview.fetchPreview(client, request);
+                if (confirmed == null
+                        ? !NamespaceText.endsBlobs(preview.operation())
+                        : preview.isCoveredBy(confirmed)) {
+                    return client.sendRequest(
+                            AdminRoute.SUBMIT_OPERATION, request.withOptions(request.reason(), false, preview.epoch()));
+                }
+                if (confirmed != null) {
+                    Output.printProgress(
+                            "The namespace has changed since that question; `epochstore namespace list` shows it.");
+                }
+                Output.printProgress(
+                        NamespaceText.endsBlobs(preview.operation())
+                                ? "This " + NamespaceText.formatConsequence(preview.operation())
+                                : "This now ends no blob.");
+                confirmOnTerminal();
+                confirmed = preview;
+                mismatchCount = 0;
+            } catch (AdminException e) {
+                if (!e.getCode().equals("EPOCH_MISMATCH") || ++mismatchCount == MAX_EPOCH_MISMATCH_COUNT) {
+                    throw e;
+                }
+            }
+        }
     }
 
     private AdminResponse<OperationStatus> awaitResult(AdminClient client, AdminResponse<OperationStatus> response) {
@@ -79,7 +124,7 @@ final class RetentionSubmitter {
         System.err.print("Continue? [y/N] ");
         String answer;
         try {
-            answer = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8)).readLine();
+            answer = input.readLine();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -31,6 +31,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -90,6 +92,9 @@ final class RollingPatch {
 
     private int clusterVersion;
 
+    /** The selected nodes whose target has no {@code ACTIVE} node, so that the command does not run for them. */
+    private List<String> omittedNames = List.of();
+
     /** Returns the node names of each batch, if the cluster stayed as it is. Throws the refusal of an unsafe batch. */
     List<List<String>> planBatches(AdminClient client) {
         List<PatchTarget> remainingTargets = new ArrayList<>(selectTargets(client));
@@ -102,6 +107,9 @@ final class RollingPatch {
                     verification.completeRequest(OperationRequest.of(OperationType.MAINTENANCE, names)));
             batches.add(names);
             remainingTargets.removeAll(batch);
+        }
+        if (!omittedNames.isEmpty()) {
+            Output.printProgress("dry run: " + describeOmission());
         }
         return batches;
     }
@@ -119,10 +127,23 @@ final class RollingPatch {
                 refreshTargets(client, remainingTargets);
             }
         } catch (RuntimeException e) {
-            Output.printProgress("not patched: " + String.join(" ", PatchTarget.listActiveNames(remainingTargets)));
+            Output.printProgress("not patched: "
+                    + Stream.concat(PatchTarget.listActiveNames(remainingTargets).stream(), omittedNames.stream())
+                            .collect(Collectors.joining(" ")));
             throw e;
         }
+        if (!omittedNames.isEmpty()) {
+            throw new CommandException(
+                    ExitCode.ERROR,
+                    "PATCH_INCOMPLETE",
+                    "patched %d nodes, but %s".formatted(patchedNames.size(), describeOmission()));
+        }
         return patchedNames;
+    }
+
+    private String describeOmission() {
+        return "the command does not run for %s, which are not ACTIVE; `epochstore node resume` or `add` and then patch them, or run it yourself once they are safe to stop"
+                .formatted(omittedNames);
     }
 
     /** Checks the whole selection first, so that a mistyped name does not end the patch halfway. */
@@ -133,7 +154,8 @@ final class RollingPatch {
         clusterVersion = VersionCheck.checkClusterVersion(client);
         Predicate<NodeStatus> isActive = node -> node.state() == NodeState.ACTIVE;
         List<NodeStatus> nodes = client.requireFreshNodes();
-        selection.checkUnambiguous(nodes);
+        Predicate<NodeStatus> isPresent = node -> node.state() != NodeState.RETIRED;
+        selection.checkUnambiguous(nodes, isPresent);
         List<String> activeNames =
                 nodes.stream().filter(isActive).map(NodeStatus::name).toList();
         List<String> names = selection.isEmpty() ? activeNames : selection.resolveNames(nodes, isActive);
@@ -148,6 +170,14 @@ final class RollingPatch {
         }
         List<PatchTarget> targets = PatchTarget.groupNodes(nodes, names, isPerNode);
         PatchTarget.checkHostsApproved(targets, nodes);
+        Set<String> targetNames =
+                PatchTarget.streamNodes(targets).map(NodeStatus::name).collect(Collectors.toSet());
+        List<String> selectedNames = selection.isEmpty()
+                ? nodes.stream().filter(isPresent).map(NodeStatus::name).toList()
+                : selection.resolveNames(nodes, isPresent);
+        omittedNames = selectedNames.stream()
+                .filter(name -> !targetNames.contains(name))
+                .toList();
         return targets;
     }
 

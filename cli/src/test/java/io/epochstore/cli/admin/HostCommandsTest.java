@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -95,6 +96,32 @@ class HostCommandsTest {
         api.setState("node-1", "MAINTENANCE");
 
         assertThat(runPatch("--host=host-1")).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "DRAINED, --host=host-1 --host=host-2",
+        "PENDING, --rack=rack-1 --rack=rack-2",
+        "MAINTENANCE, --batch-size=1"
+    })
+    void patchFailsAfterTheOtherHostsIfASelectedOneHasNoActiveNode(String state, String options) {
+        api.putNode("node-2", 2, state);
+
+        assertThat(runPatch(("--no-restart " + options).split(" ", -1))).isEqualTo(1);
+
+        assertThat(runLog).hasContent("node-1");
+        assertThat(runPatch("--no-restart", "--host=host-1")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"add, --all-pending, PENDING", "add, --rack=rack-1, PENDING", "resume, --rack=rack-1, MAINTENANCE"})
+    void unapprovedRackOfANodeToWhichTheCommandDoesNotApplyIsIgnored(String type, String selection, String state) {
+        firstNode.putObject("unapproved_labels").put("rack", "rack-9").put("host", "host-1");
+        api.putNode("node-2", 1, state);
+
+        assertThat(api.runNodeCommand(type, selection)).isZero();
+
+        assertThat(api.operations).containsExactly(type + " node-2");
     }
 
     @Test

@@ -21,6 +21,7 @@ public final class Dashboard {
             "labels.js",
             "main.js",
             "namespace-actions.js",
+            "namespace-preview.js",
             "namespaces.js",
             "nodes.js",
             "operations.js",

@@ -34,6 +34,10 @@ export function describeDelay({ estimated_seconds_left: seconds }) {
   return seconds === null ? 'once deletion_paused is 0' : `in about ${formatSeconds(seconds)}`;
 }
 
+export function findPendingRetention({ operations }) {
+  return operations.find(({ type }) => type === 'update_namespace');
+}
+
 function listNotes({ usage, deletion_paused: isPaused, unknown_namespaces: unknownNamespaces }) {
   return [
     USAGE_NOTES[usage],
@@ -46,17 +50,22 @@ function listNotes({ usage, deletion_paused: isPaused, unknown_namespaces: unkno
 function createRow(namespace, isCurrent) {
   const { id, name, closed, retention, quota_bytes: quotaBytes, operations } = namespace;
   const hasUsage = isCurrent && namespace.byte_count !== null;
+  const pendingRetention = findPendingRetention(namespace)?.effect.retention;
+  const quotaCell = quotaBytes === null ? createElement('span', { class: 'muted' }, 'None') : createQuota(namespace, hasUsage);
+  const retentionCell = closed
+    ? createElement('span', { class: 'muted' }, 'Until its deletion')
+    : retention ?? createElement('span', { class: 'muted' }, 'Permanent');
   const cells = [
     [createElement('strong', {}, name), ' ', isCurrent && createBadge(namespace)],
     hasUsage ? formatInteger(namespace.blob_count) : UNKNOWN,
     hasUsage ? formatBytes(namespace.byte_count) : UNKNOWN,
-    quotaBytes === null ? createElement('span', { class: 'muted' }, 'None') : createQuota(namespace, hasUsage),
-    retention ?? createElement('span', { class: 'muted' }, 'Permanent'),
+    isCurrent ? quotaCell : UNKNOWN,
+    isCurrent ? retentionCell : UNKNOWN,
     isCurrent ? operations.map((operation) => createPendingOperation(name, operation)) : UNKNOWN,
-    createElement('div', { class: 'buttons' },
-      !closed && createChangeButton({ 'data-edit-namespace': JSON.stringify({ id, name, retention, quotaBytes }) }, 'Edit'),
+    isCurrent && createElement('div', { class: 'buttons' },
+      !closed && createChangeButton({ 'data-edit-namespace': JSON.stringify({ id, name, retention, quotaBytes, pendingRetention }) }, 'Edit'),
       id !== 0 && !operations.some(({ type }) => type === 'delete_namespace')
-        && createChangeButton({ 'data-delete-namespace': name }, 'Delete')),
+        && createChangeButton({ 'data-delete-namespace': JSON.stringify({ id, name }) }, 'Delete')),
   ];
   return createElement('tr', { 'data-namespace': name },
     cells.map((content, index) => createElement('td', { 'data-label': HEADINGS[index] }, content)));
@@ -79,7 +88,7 @@ function createPendingOperation(name, operation) {
   if (type === 'open_generation') return createElement('p', {}, `Generation ${effect.generation} is being opened`);
   const change = {
     delete_namespace: `Deletion of ${describeBlobs(effect)}`,
-    sweep: `Sweep of ${describeBlobs(effect)} before generation ${effect.generation}`,
+    sweep: `Sweep of ${describeBlobs(effect)} before generation ${effect.generation}, including Git LFS objects,`,
     update_namespace: `Retention of ${effect.retention}`,
   }[type];
   return createElement('p', { class: 'pending-change' },

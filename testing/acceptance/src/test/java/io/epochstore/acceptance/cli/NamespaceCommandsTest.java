@@ -10,8 +10,12 @@ import io.epochstore.admin.api.NamespaceList;
 import io.epochstore.admin.api.NamespaceStatus;
 import io.epochstore.client.EpochstoreClient;
 import io.epochstore.client.OperationFailedException;
+import io.epochstore.common.Polling;
+import io.epochstore.common.PrivateFiles;
 import io.epochstore.core.Digest;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -109,6 +113,35 @@ class NamespaceCommandsTest {
     }
 
     @Test
+    void asksAgainIfTheNamespaceHasChangedDuringTheQuestion() throws IOException, InterruptedException {
+        fixture.getAdminClient().updateSettings(Map.of("undo_period", "1s"));
+        Path log = Files.createFile(fixture.getScratchDirectory().resolve("terminal.log"));
+        Process command = createTerminalCommand("namespace", "delete", "show")
+                .redirectOutput(log.toFile())
+                .start();
+        try (var answers = new PrintStream(command.getOutputStream(), true, StandardCharsets.UTF_8)) {
+            waitForQuestion(log, 1);
+            runCli("namespace", "delete", "show", "--wait");
+            runCli("namespace", "create", "show");
+            waitForNamespace("show", show -> Objects.equals(show.blobCount(), 0L));
+            answers.println("y");
+            waitForQuestion(log, 2);
+            fixture.getAdminClient().updateSettings(Map.of("undo_period", "1h"));
+            putBlobs("show", 20);
+            waitForNamespace("show", show -> Objects.equals(show.blobCount(), 20L));
+            answers.println("y");
+            waitForQuestion(log, 3);
+            answers.println("n");
+
+            assertThat(command.waitFor(ClusterFixture.TIMEOUT)).isTrue();
+            assertThat(Files.readString(log)).contains("has changed since", "20 blobs", "nothing has changed");
+            assertThat(describeNamespace("show").closed()).isFalse();
+        } finally {
+            command.destroy();
+        }
+    }
+
+    @Test
     void sweepsTheBlobsThatNoMarkHasRenewed() {
         fixture.getAdminClient().updateSettings(Map.of("undo_period", "1s"));
         List<Digest> digests = putBlobs("show", 20);
@@ -171,14 +204,24 @@ class NamespaceCommandsTest {
 
     /** Runs the command on a pseudo-terminal, with its stdout on a pipe. The result's stdout has all of its output. */
     private CommandResult runOnTerminal(String answer, Object... arguments) throws IOException {
+        Path answerFile = Files.writeString(fixture.getScratchDirectory().resolve("answer"), answer + "\n");
+        return Commands.runProcess(createTerminalCommand(arguments).redirectInput(answerFile.toFile()));
+    }
+
+    private ProcessBuilder createTerminalCommand(Object... arguments) {
         ProcessBuilder builder = fixture.createCli(arguments);
         String script = builder.command().stream()
                 .map(word -> "'" + word.replace("'", "'\\''") + "'")
                 .collect(Collectors.joining(" ", "set -o pipefail; ", " | cat"));
-        Path answerFile = Files.writeString(fixture.getScratchDirectory().resolve("answer"), answer + "\n");
         builder.environment().put("SHELL", "/bin/bash");
-        return Commands.runProcess(builder.command("script", "--quiet", "--return", "--command", script, "/dev/null")
-                .redirectInput(answerFile.toFile()));
+        return builder.command("script", "--quiet", "--return", "--command", script, "/dev/null");
+    }
+
+    private static void waitForQuestion(Path log, int number) {
+        Polling.waitUntil(
+                "question " + number,
+                ClusterFixture.TIMEOUT,
+                () -> PrivateFiles.readText(log).split("Continue", -1).length > number);
     }
 
     private List<Digest> putBlobs(String namespace, int count) {
