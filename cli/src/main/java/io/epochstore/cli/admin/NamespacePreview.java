@@ -34,7 +34,8 @@ record NamespacePreview(long epoch, @Nullable Definition definition, OperationSt
     /** Throws {@code EPOCH_MISMATCH} if the epoch changes meanwhile. */
     static NamespacePreview fetchPreview(AdminClient client, OperationRequest request) {
         // The list is read between two requests that see this epoch.
-        long epoch = client.sendRequest(AdminRoute.CLUSTER).document().path("epoch").asLong();
+        long epoch =
+                client.sendRequest(AdminRoute.CLUSTER).document().path("epoch").asLong();
         AdminResponse<NamespaceList> list = client.sendRequest(AdminRoute.NAMESPACES);
         if (list.isStale()) {
             throw new CommandException(

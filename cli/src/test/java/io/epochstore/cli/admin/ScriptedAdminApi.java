@@ -85,7 +85,7 @@ final class ScriptedAdminApi implements AutoCloseable {
         }
         byte[] body = Json.MAPPER.writeValueAsBytes(
                 switch (path) {
-                    case "/v1/cluster" -> Map.of("cluster_version", 3);
+                    case "/v1/cluster" -> Map.of("cluster_version", 4);
                     case "/v1/nodes" -> Map.of("stale", isStale, "nodes", nodesByName.values());
                     case "/v1/operations" ->
                         request.has("type")

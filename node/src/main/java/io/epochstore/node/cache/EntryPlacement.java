@@ -81,7 +81,7 @@ public final class EntryPlacement {
 
     /** Whether the silence of {@code node} is a failure. In any other state, an operator may have stopped it. */
     static boolean isInService(NodeInfo node) {
-        return node.state() == NodeState.ACTIVE || node.state() == NodeState.DRAINING;
+        return node.state() == NodeState.ACTIVE;
     }
 
     /** Returns the current set, responsive or not. */

@@ -415,7 +415,7 @@ class EntryReplicationTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"DRAINED", "RETIRED", "MAINTENANCE"})
+    @EnumSource(names = {"DRAINING", "DRAINED", "RETIRED", "MAINTENANCE"})
     void returnsNoValueWhoseReplacementOnlyStoppedNodesKnow(NodeState state) {
         replaceAndEvictWithoutNode2();
         for (int nodeId : List.of(0, 1)) {

@@ -117,6 +117,7 @@ class NamespaceCommandsTest {
         fixture.getAdminClient().updateSettings(Map.of("undo_period", "1s"));
         Path log = Files.createFile(fixture.getScratchDirectory().resolve("terminal.log"));
         Process command = createTerminalCommand("namespace", "delete", "show")
+                .redirectInput(ProcessBuilder.Redirect.PIPE)
                 .redirectOutput(log.toFile())
                 .start();
         try (var answers = new PrintStream(command.getOutputStream(), true, StandardCharsets.UTF_8)) {
