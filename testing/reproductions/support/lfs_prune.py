@@ -48,3 +48,12 @@ class LfsRepository:
         result = self.run_git("lfs", "prune", "--verify-remote")
         output = " ".join((result.stdout + result.stderr).split())
         log_event(f"$ git lfs prune --verify-remote -> exit {result.returncode}: {output[-300:]}")
+
+    def clone_origin(self, directory_name: str) -> subprocess.CompletedProcess[str]:
+        lfs_url = self.run_git("config", "lfs.url").stdout.strip()
+        parent = self.directory.parent
+        return self.run_git("clone", "--config", f"lfs.url={lfs_url}", parent / "origin.git", parent / directory_name)
+
+    @staticmethod
+    def find_error(result: subprocess.CompletedProcess[str]) -> str:
+        return next((line for line in result.stderr.splitlines() if "Smudge error" in line), result.stderr)[-220:]
