@@ -236,6 +236,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Store, space, sync and repair
 
+- [limited-token-exhausts-open-uploads](limited-token-exhausts-open-uploads.md)
+- [full-cluster-reports-overload-under-quota](full-cluster-reports-overload-under-quota.md)
+- [limited-token-bypasses-upload-share](limited-token-bypasses-upload-share.md)
 - [deleted-blobs-block-drain](deleted-blobs-block-drain.md)
 - [retire-counts-deleted-blobs](retire-counts-deleted-blobs.md)
 - [full-cluster-cannot-be-marked](full-cluster-cannot-be-marked.md)
@@ -350,6 +353,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## HTTP, gRPC and Git LFS
 
+- [lfs-clone-fails-after-restart-without-ledger](lfs-clone-fails-after-restart-without-ledger.md)
+- [lfs-clone-fails-during-undo-period](lfs-clone-fails-during-undo-period.md)
+- [limited-token-renews-other-namespace](limited-token-renews-other-namespace.md)
 - [lfs-prune-trusts-other-namespace](lfs-prune-trusts-other-namespace.md)
 - [lfs-prune-deletes-only-copy-in-outage](lfs-prune-deletes-only-copy-in-outage.md)
 - [full-cluster-stalls-batch-writes](full-cluster-stalls-batch-writes.md)

@@ -10,6 +10,6 @@
 
 **Rejected.** Requiring a namespace of every upload: clients of 0.4.0 state none when they forward.
 
-**Cost.** A forwarded blob, or one of a namespace with a quota, needs twice its size free on a replica.
+**Cost.** A forwarded blob needs twice its size free on a replica.
 
 **Test.** `ClaimTest.uploadsWithoutContentLeaveSpaceForOtherNamespaces`, and `bin/reproduce limited-token-reserves-all-space`.

@@ -5,7 +5,7 @@ public enum Evidence {
     /** Its index, without disk I/O. Damage that no read or scrub has detected counts as a copy. */
     INDEX,
 
-    /** As {@link #INDEX}, but one replica's claim suffices, without the ledger's majority. That shows the blob's namespace, and not that it is saved. */
+    /** As {@link #INDEX}, but one replica's claim suffices, without the ledger's majority, and nothing is renewed. That shows the blob's namespace, and not that it is saved. */
     CLAIM,
     /**
      * The whole copy, which it reads from its disk and verifies, unless it has verified or written it within {@code

@@ -122,7 +122,9 @@ final class ExistenceCheck extends LookupOperation {
             awaitNewMap();
             return;
         }
-        Namespace routedNamespace = firstRoute.getMap().namespaces().findOpenByName(namespaceName);
+        Namespace routedNamespace = evidence == Evidence.CLAIM
+                ? firstRoute.getMap().namespaces().findByName(namespaceName)
+                : firstRoute.getMap().namespaces().findOpenByName(namespaceName);
         namespace = routedNamespace;
         if (routedNamespace == null) {
             if (checkFreshness(firstRoute)) {
@@ -304,7 +306,8 @@ final class ExistenceCheck extends LookupOperation {
                                     digests,
                                     group.shouldVerify(),
                                     isLeaseOptional,
-                                    evidence != Evidence.CONTENT_ALWAYS && !routedNamespace.hasRetention()),
+                                    evidence != Evidence.CONTENT_ALWAYS && !routedNamespace.hasRetention(),
+                                    evidence == Evidence.CLAIM),
                             CHECK_TIMEOUT_NANOS,
                             response -> handleResponse(queries, response));
         });
@@ -338,6 +341,9 @@ final class ExistenceCheck extends LookupOperation {
             ReplicaAnswers answers = digestQuery.answers();
             if (accepted == null) {
                 answers.recordAnswer(digestQuery.peerIndex(), Answer.FAILED);
+            } else if (evidence == Evidence.CLAIM && accepted.holdings().get(index) == Holding.HELD) {
+                // As a copy does for a read, a claim counts at any epoch.
+                answers.recordAnswer(digestQuery.peerIndex(), Answer.HELD);
             } else {
                 answers.followMap(context.router);
                 answers.recordAnswer(

@@ -227,6 +227,7 @@ public sealed interface BlobRequest extends Request {
      * @param isLeaseOptional whether a verified copy counts without the epoch lease. A node that lacks it would refuse the commit, and so
      *     reads copies of any size
      * @param acceptsEarlierVerification whether a verification or write within {@code verification_max_age} replaces the read
+     * @param isLookup whether to renew and acknowledge nothing. Then a closed namespace and an unregistered node answer too
      */
     @Tag(15)
     record CheckDigests(
@@ -235,8 +236,19 @@ public sealed interface BlobRequest extends Request {
             List<Digest> digests,
             boolean shouldVerify,
             @Since(3) boolean isLeaseOptional,
-            @Since(4) boolean acceptsEarlierVerification)
+            @Since(4) boolean acceptsEarlierVerification,
+            @Since(5) boolean isLookup)
             implements BlobRequest, InNamespace, Relayable {
+
+        public CheckDigests(
+                long epoch,
+                long namespaceId,
+                List<Digest> digests,
+                boolean shouldVerify,
+                boolean isLeaseOptional,
+                boolean acceptsEarlierVerification) {
+            this(epoch, namespaceId, digests, shouldVerify, isLeaseOptional, acceptsEarlierVerification, false);
+        }
 
         public CheckDigests(
                 long epoch, long namespaceId, List<Digest> digests, boolean shouldVerify, boolean isLeaseOptional) {

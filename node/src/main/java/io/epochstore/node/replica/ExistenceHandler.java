@@ -43,7 +43,9 @@ public final class ExistenceHandler {
     public void handleCheckDigests(CheckDigests request, Consumer<Response> responder) {
         admitRequest(request.epoch(), request.digests(), responder, () -> {
             Namespace namespace = context.view().getNamespaces().findOpenById(request.namespaceId());
-            if (namespace == null) {
+            if (request.isLookup()) {
+                responder.accept(lookUpClaims(request));
+            } else if (namespace == null) {
                 responder.accept(context.view().createNamespaceFailure(request.epoch(), request.namespaceId()));
             } else if (namespace.hasFencedChecks() || request.shouldVerify()) {
                 startCheck(request, namespace, responder);
@@ -68,6 +70,20 @@ public final class ExistenceHandler {
                     .toList();
             responder.accept(new Response.CopyStates(holdings, sizes));
         });
+    }
+
+    private Response lookUpClaims(CheckDigests request) {
+        LocalView view = context.view();
+        Namespace namespace = view.getNamespaces().findById(request.namespaceId());
+        if (namespace == null || namespace.isDeleted()) {
+            return view.createNamespaceFailure(request.epoch(), request.namespaceId());
+        }
+        Holding miss = view.mayAnswerAbsent(request.epoch()) ? Holding.ABSENT : Holding.UNKNOWN;
+        return new Holdings(
+                view.getReportedEpoch(),
+                request.digests().stream()
+                        .map(digest -> describeOlderClaim(digest, namespace.id(), miss))
+                        .toList());
     }
 
     private void admitRequest(long epoch, List<Digest> digests, Consumer<Response> responder, Runnable task) {

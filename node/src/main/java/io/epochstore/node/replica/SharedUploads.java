@@ -4,33 +4,41 @@ import io.epochstore.core.Digest;
 import io.epochstore.core.map.Namespace;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.message.BlobRequest;
+import io.epochstore.core.message.ErrorCode;
 import io.epochstore.store.BlobStore;
 import io.epochstore.store.WriteResult;
+import io.epochstore.store.index.CopyState;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Lets the concurrent uploads of one blob to one namespace fill one file. Each chunk comes from whichever has it first, so none waits for another. See {@code
  * journal/shared-uploads.md}.
  */
 final class SharedUploads {
-    /** Stands for the namespace of the uploads that state none: forwarded ones, and those that a chunk opens. Any token may send them. */
-    private static final long UNKNOWN_NAMESPACE_ID = -1;
+    /** The open uploads of one namespace with a quota. With as many that state no namespace, a token leaves a quarter of the node's minimum. */
+    static final int MAX_LIMITED_UPLOAD_COUNT = 1536;
+
+    /** An upload that exceeds a limit of its namespace. */
+    record Refusal(ErrorCode code, String message) implements Admission {}
+
+    sealed interface Admission permits Staging, Refusal {}
 
     private record Key(Digest digest, long namespaceId) {}
 
     /** One file, and the uploads that use it. Upload IDs are never 0. */
-    final class Staging {
+    final class Staging implements Admission {
         final ChunkedUpload upload;
         private final Key key;
         private final UnsavedSpace.Account account;
+        private final long namespaceId;
         private int userCount;
         private long contributorId;
         private boolean hasSeveralContributors;
         private boolean isCommitted;
 
-        private Staging(Key key, long size, UnsavedSpace.Account account) {
+        private Staging(Key key, long size, long namespaceId, UnsavedSpace.Account account) {
+            this.namespaceId = namespaceId;
             this.account = account;
             this.key = key;
             upload = new ChunkedUpload(store, key.digest, size);
@@ -59,6 +67,7 @@ final class SharedUploads {
 
         /** The last user deletes a file that is not committed. */
         void removeUser() {
+            countUpload(namespaceId, -1);
             if (--userCount > 0) {
                 return;
             }
@@ -73,34 +82,52 @@ final class SharedUploads {
     private final BlobStore store;
     private final UnsavedSpace space = new UnsavedSpace();
     private final Map<Key, Staging> joinableStagings = new HashMap<>();
+    private final Map<Long, Integer> uploadCountsByNamespaceId = new HashMap<>();
 
     SharedUploads(BlobStore store) {
         this.store = store;
     }
 
-    /** Returns a staging with one more user, or null if a new one would exceed its namespace's share of the free space. */
-    @Nullable
-    Staging openStaging(BlobRequest.OpenUpload request, NamespaceTable namespaces) {
-        var key = new Key(request.digest(), request.sharingNamespaceId());
+    /** Returns a staging with one more user, unless that exceeds the namespace's share of the open uploads or of the free space. */
+    Admission openStaging(BlobRequest.OpenUpload request, NamespaceTable namespaces) {
+        Namespace namespace = request.hasNamespace() ? namespaces.findOpenById(request.sharingNamespaceId()) : null;
+        long namespaceId = namespace == null ? UnsavedSpace.UNKNOWN_NAMESPACE_ID : namespace.id();
+        long quotaBytes = namespace == null ? Long.MAX_VALUE : namespace.quotaBytes();
+        if (quotaBytes != 0 && uploadCountsByNamespaceId.getOrDefault(namespaceId, 0) >= MAX_LIMITED_UPLOAD_COUNT) {
+            return new Refusal(
+                    ErrorCode.OVERLOADED,
+                    "the namespace has uploadCount=%d open uploads on the node".formatted(MAX_LIMITED_UPLOAD_COUNT));
+        }
+        var key = new Key(request.digest(), namespaceId);
         Staging staging = request.mayShare() ? joinableStagings.get(key) : null;
         if (staging == null
                 || staging.upload.getSize() != request.size()
                 || staging.upload.getStatus() != WriteResult.OK) {
-            Namespace namespace = request.hasNamespace() ? namespaces.findOpenById(request.sharingNamespaceId()) : null;
-            UnsavedSpace.Account account = namespace == null
-                    ? space.openAccount(UNKNOWN_NAMESPACE_ID, Long.MAX_VALUE)
-                    : space.openAccount(namespace.id(), namespace.quotaBytes());
+            // The replacement of a damaged copy frees as much as it takes, and a full store accepts it.
+            boolean isReplacement = store.getCopyState(request.digest()) == CopyState.DAMAGED
+                    && store.getBlobSize(request.digest()) == request.size();
+            UnsavedSpace.Account account = space.openAccount(namespaceId, isReplacement ? 0 : quotaBytes);
             long freeBytes = store.getStatus().freeBytes();
-            // The store itself refuses a blob above its free space.
-            if (request.size() <= freeBytes && !account.tryReserve(request.size(), freeBytes)) {
-                return null;
+            if (!account.tryReserve(request.size(), freeBytes)) {
+                return new Refusal(
+                        request.size() <= freeBytes && space.hasLimitedUploads()
+                                ? ErrorCode.OVERLOADED
+                                : ErrorCode.NO_SPACE,
+                        "with size=%d, the unfinished uploads would exceed the namespace's quota, or half of the node's freeBytes=%d"
+                                .formatted(request.size(), freeBytes));
             }
-            staging = new Staging(key, request.size(), account);
+            staging = new Staging(key, request.size(), namespaceId, account);
             if (request.mayShare()) {
                 joinableStagings.put(key, staging);
             }
         }
         staging.userCount++;
+        countUpload(namespaceId, 1);
         return staging;
+    }
+
+    private void countUpload(long namespaceId, int difference) {
+        uploadCountsByNamespaceId.merge(namespaceId, difference, Integer::sum);
+        uploadCountsByNamespaceId.remove(namespaceId, 0);
     }
 }

@@ -4,12 +4,16 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The disk space of unfinished uploads, by namespace. No quota counts content before it is saved. So a namespace with a quota may hold only as
- * much as stays free and, in several uploads, only its quota. Thread-safe.
+ * The disk space of unfinished uploads, by namespace. No quota counts content before it is saved. So all namespaces with a quota together may
+ * hold only as much as stays free, and each, in several uploads, only its quota. A namespace's only upload within its quota is exempt, since it
+ * could be saved as well. Thread-safe.
  */
 public final class UnsavedSpace {
     /** The limit of a smaller quota, which must not refuse a few concurrent duplicates. */
     static final long MIN_LIMIT_BYTES = 1L << 30;
+
+    /** Stands for the namespace of the uploads that state none: forwarded ones, and those that a chunk opens. Any token may send them. */
+    static final long UNKNOWN_NAMESPACE_ID = -1;
 
     /** What one upload holds. */
     public final class Account {
@@ -29,7 +33,8 @@ public final class UnsavedSpace {
                 long totalBytes = bytesByNamespaceId.getOrDefault(namespaceId, 0L) + byteCount;
                 boolean isOnlyUpload = totalBytes == usedBytes + byteCount;
                 return quotaBytes == 0
-                        || (totalBytes <= freeBytes - byteCount
+                        || (isOnlyUpload && totalBytes <= quotaBytes && namespaceId != UNKNOWN_NAMESPACE_ID)
+                        || (limitedBytes + byteCount <= freeBytes - byteCount
                                 && (isOnlyUpload || totalBytes <= Math.max(quotaBytes, MIN_LIMIT_BYTES)));
             }
         }
@@ -54,12 +59,21 @@ public final class UnsavedSpace {
 
         private void addBytes(long byteCount) {
             usedBytes += byteCount;
+            limitedBytes += quotaBytes == 0 ? 0 : byteCount;
             bytesByNamespaceId.merge(namespaceId, byteCount, Long::sum);
             bytesByNamespaceId.remove(namespaceId, 0L);
         }
     }
 
     private final Map<Long, Long> bytesByNamespaceId = new HashMap<>();
+
+    /** The sum of the accounts with a quota. */
+    private long limitedBytes;
+
+    /** Whether waiting for other uploads to end may get a refused one its space. */
+    public synchronized boolean hasLimitedUploads() {
+        return limitedBytes > 0;
+    }
 
     /** {@code quotaBytes} is 0 for a namespace without a quota, which has no limit here. */
     public Account openAccount(long namespaceId, long quotaBytes) {

@@ -253,18 +253,14 @@ public final class UploadRegistry {
         }
         Entry entry = entries.get(uploadId);
         if (entry == null) {
-            SharedUploads.Staging staging =
+            SharedUploads.Admission admission =
                     sharedUploads.openStaging(request, context.view().getNamespaces());
-            if (staging == null) {
+            if (admission instanceof SharedUploads.Refusal(ErrorCode code, String message)) {
                 openUploadAccount.release(OPEN_UPLOAD_BYTES);
-                responder.accept(context.view()
-                        .createFailure(
-                                ErrorCode.OVERLOADED,
-                                "with size=%d, the namespace's unfinished uploads would exceed its quota, or half of the node's free space"
-                                        .formatted(request.size())));
+                responder.accept(context.view().createFailure(code, message));
                 return null;
             }
-            entry = new Entry(uploadId, staging);
+            entry = new Entry(uploadId, (SharedUploads.Staging) admission);
             entries.put(uploadId, entry);
         }
         WriteResult status = entry.upload.getStatus();

@@ -141,6 +141,56 @@ class ClaimTest extends SyncTestBase {
     }
 
     @Test
+    void uploadsWithAndWithoutANamespaceShareOneHalfOfTheSpace() {
+        publishNamespace(namespace.withQuota(1, true));
+        long freeBytes = limitFreeBytes();
+
+        assertThat(openUpload(1, freeBytes * 2 / 5, false)).isInstanceOf(Response.UploadWindow.class);
+
+        assertFailure(openUpload(2, freeBytes / 4, true), ErrorCode.OVERLOADED);
+        assertFailure(openUpload(3, freeBytes * 4 / 5, false), ErrorCode.NO_SPACE);
+        assertThat(stores.getFirst().getStatus().freeBytes()).isGreaterThan(freeBytes / 2);
+    }
+
+    @Test
+    void onlyUploadWithinTheQuotaMayTakeAllSpace() {
+        publishNamespace(namespace.withQuota(1L << 40, false));
+        long freeBytes = limitFreeBytes();
+
+        assertThat(openUpload(1, freeBytes * 4 / 5, true)).isInstanceOf(Response.UploadWindow.class);
+    }
+
+    @Test
+    void namespaceWithAQuotaLeavesOpenUploadsToOthers() {
+        publishNamespace(namespace.withQuota(1, true));
+        long size = Limits.CHUNK_BYTES + 1;
+        Digest digest = new Digest(1, 0, 0, 0);
+        for (long uploadId = 1; uploadId <= 2000; uploadId++) {
+            sendRequest(0, new BlobRequest.OpenUpload(uploadId, digest, size, true, namespace.id()));
+        }
+        runSeconds(2);
+
+        assertThat(call(0, new BlobRequest.OpenUpload(2001, digest, size, true, namespace.id())))
+                .isInstanceOfSatisfying(
+                        Response.Failure.class,
+                        failure -> assertThat(failure.message()).contains("the namespace has uploadCount"));
+    }
+
+    @Test
+    void lookupRenewsNothingAndAnswersInAClosedNamespace() {
+        putBlob(0);
+        Claim claim = namespace.getOpenClaim();
+        publishNamespace(namespace.withOpenGeneration(ledger.getEpoch() + 1));
+        var lookup = new CheckDigests(ledger.getEpoch(), namespace.id(), List.of(DIGEST), false, false, false, true);
+
+        assertThat(call(0, lookup)).isEqualTo(new Response.Holdings(ledger.getEpoch(), List.of(Holding.HELD)));
+        assertThat(listClaims(0)).containsExactlyInAnyOrder(Claim.DEFAULT, claim);
+
+        publishNamespace(namespace.withClosure(ledger.getEpoch() + 1));
+        assertThat(call(0, lookup)).isEqualTo(new Response.Holdings(ledger.getEpoch(), List.of(Holding.HELD)));
+    }
+
+    @Test
     void checkNeedsTheMajorityExceptInTheFirstGenerationOfDefault() {
         putBlob(0);
         network.partition(List.of(getEndpoint(0)), ScriptedLedger.MEMBERS);
@@ -279,6 +329,21 @@ class ClaimTest extends SyncTestBase {
         namespace = changed;
         ledger.publishNamespace(changed);
         runSeconds(1);
+    }
+
+    /** Returns the free bytes of node 0, once they are below 2 GiB. */
+    private long limitFreeBytes() {
+        disks.getFirst().setCapacityBytes(2L << 30);
+        runSeconds(30);
+        return stores.getFirst().getStatus().freeBytes();
+    }
+
+    private Response openUpload(long uploadId, long size, boolean statesNamespace) {
+        var digest = new Digest(uploadId, 0, 0, 0);
+        return call(
+                0,
+                new BlobRequest.OpenUpload(
+                        uploadId, digest, size, statesNamespace, statesNamespace ? namespace.id() : 0));
     }
 
     private void putBlob(int nodeId) {
