@@ -92,22 +92,25 @@ final class ChangeDeduplication {
         }
         return records.stream()
                 .map(record -> record.result() instanceof ChangeResult.Decided decided
-                                && dropped.get(decided.operationId()) instanceof Operation operation
+                                && dropped.containsKey(decided.operationId())
                         ? new ChangeRecord(
                                 record.key(),
-                                new ChangeResult.Decided(operation.id(), decided.isRefused(), operation.toSummary()))
+                                new ChangeResult.Decided(
+                                        decided.operationId(),
+                                        decided.isRefused(),
+                                        dropped.get(decided.operationId()).toSummary()))
                         : record)
                 .toList();
     }
 
     /** A summary lacks the request's digests, which are a part of the key and so equal those of {@code command}. */
     private static ChangeResult restoreDigests(ChangeResult result, Command command) {
-        return result instanceof ChangeResult.Decided decided
-                        && decided.summary() instanceof Operation summary
+        return result instanceof ChangeResult.Decided(long operationId, boolean isRefused, Operation summary)
+                        && summary != null
                         && command instanceof Command.SubmitOperation submission
                 ? new ChangeResult.Decided(
-                        summary.id(),
-                        decided.isRefused(),
+                        operationId,
+                        isRefused,
                         summary.withDigests(submission.request().digests()))
                 : result;
     }
