@@ -93,6 +93,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Operations and the admin API
 
+- [empty-disk-blocks-drain-of-substitute](empty-disk-blocks-drain-of-substitute.md)
 - [repeated-key-refused-after-512-operations](repeated-key-refused-after-512-operations.md)
 - [lagging-node-stalls-safety-check](lagging-node-stalls-safety-check.md)
 - [relabel-has-no-blocker](relabel-has-no-blocker.md)

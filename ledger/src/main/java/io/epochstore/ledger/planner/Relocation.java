@@ -2,6 +2,7 @@ package io.epochstore.ledger.planner;
 
 import static io.epochstore.ledger.state.PartitionRecord.NO_NODE;
 
+import io.epochstore.core.map.Assignment;
 import io.epochstore.core.map.ClusterMap;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.ReplicaSet;
@@ -64,13 +65,19 @@ final class Relocation {
         }
     }
 
-    /** Whether the slot's home is still restoring the third copy that the origin lost with its disk. */
+    /**
+     * Whether the slot's home is still restoring the third copy that the origin lost with its disk. Once it has, a substitute that keeps the
+     * partition from settling must not delay the origin: its own slot may need the node that the origin frees.
+     */
     private boolean isRepairingForOrigin(int partition, int slot, int originId) {
         int homeId = layout.getHomeId(partition, slot);
+        Assignment assignment = layout.getAssignment(partition);
+        boolean awaitsOnlySubstitute = !assignment.deferredNodeIds().isEmpty()
+                && assignment.getSyncedEpoch(homeId) >= assignment.current().startEpoch();
         return homeId == layout.getMemberId(partition, slot)
                 && layout.isAvailable(homeId)
-                && layout.getAssignment(partition)
-                        .hasSetLostBy(layout.getState().map().getNode(originId));
+                && !awaitsOnlySubstitute
+                && assignment.hasSetLostBy(layout.getState().map().getNode(originId));
     }
 
     private void evacuateSlot(Vacancy vacancy) {

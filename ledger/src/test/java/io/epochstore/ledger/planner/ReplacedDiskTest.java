@@ -7,10 +7,12 @@ import io.epochstore.core.map.NodeProfile;
 import io.epochstore.core.map.OperationType;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.ledger.LedgerFixture;
+import io.epochstore.ledger.state.Command;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -78,6 +80,39 @@ class ReplacedDiskTest {
 
         assertThat(fixture.isSettled()).isTrue();
         assertThat(fixture.getMinLiveCopies()).isEqualTo(3);
+    }
+
+    /** The node that has repaired the empty disk's slot is the only one that can replace the drained substitute. */
+    @Test
+    void substituteIsDrainedWhileAnEmptyDiskWaitsForItsSlot() {
+        var fixture = new LedgerFixture(1, 1);
+        fixture.addNodes(fixture.registerNodes(5, 5));
+        String originName = fixture.getMemberName(0, 0);
+        String absentName = fixture.getMemberName(0, 1);
+        fixture.setHealth(NodeHealth.DOWN, originName);
+        fixture.setHealth(NodeHealth.FAILED, originName);
+        applyPlans(fixture);
+        // All nodes but one report their sync, so that its partitions do not settle.
+        List<LedgerRequest.SyncReport> reports = IntStream.range(
+                        0, fixture.getMap().getPartitionCount())
+                .mapToObj(partition ->
+                        new LedgerRequest.SyncReport(partition, fixture.getMap().epoch()))
+                .toList();
+        fixture.applyCommand(new Command.ApplyReports(
+                0,
+                fixture.getMap().nodes().stream()
+                        .filter(node -> node.isLive() && !node.name().equals(absentName))
+                        .map(node -> new Command.NodeReports(node.id(), node.incarnation(), reports, List.of()))
+                        .toList()));
+        fixture.setHealth(NodeHealth.DOWN, absentName);
+        fixture.runUntilIdle();
+        fixture.restartNode(originName, fixture.createId());
+        fixture.setHealth(NodeHealth.UP, originName);
+        fixture.syncNodes();
+        assertThat(fixture.getMap().getAssignment(0).deferredNodeIds()).hasSize(1);
+        String substituteName = fixture.getMemberName(0, 1);
+
+        fixture.runOperation(OperationType.DRAIN, substituteName);
     }
 
     /** The disk holds 64 of the 192 former partitions. Its configured capacity is either its size, or the former one. */
