@@ -357,6 +357,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [lfs-clone-fails-after-restart-without-ledger](lfs-clone-fails-after-restart-without-ledger.md)
 - [lfs-clone-fails-during-undo-period](lfs-clone-fails-during-undo-period.md)
 - [limited-token-renews-other-namespace](limited-token-renews-other-namespace.md)
+- [lfs-push-accepted-under-pending-retention](lfs-push-accepted-under-pending-retention.md)
 - [lfs-prune-trusts-other-namespace](lfs-prune-trusts-other-namespace.md)
 - [lfs-prune-deletes-only-copy-in-outage](lfs-prune-deletes-only-copy-in-outage.md)
 - [full-cluster-stalls-batch-writes](full-cluster-stalls-batch-writes.md)

@@ -1,6 +1,7 @@
 package io.epochstore.core.map;
 
 import io.epochstore.core.Claim;
+import io.epochstore.core.codec.Since;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param cutoff its claims of lower generations have ended (R1)
  * @param isClosed whether replicas refuse its writes and checks, because it is being deleted or is deleted (R7)
  * @param isOverQuota whether replicas refuse the blobs that are new to it
+ * @param hasPendingRetention whether a first or shorter retention waits for the undo period
  */
 public record Namespace(
         long id,
@@ -25,7 +27,8 @@ public record Namespace(
         long openGeneration,
         long cutoff,
         boolean isClosed,
-        boolean isOverQuota) {
+        boolean isOverQuota,
+        @Since(5) boolean hasPendingRetention) {
     public static final long DEFAULT_ID = 0;
     public static final String DEFAULT_NAME = "default";
     public static final int MAX_NAME_LENGTH = 63;
@@ -41,7 +44,7 @@ public record Namespace(
 
     /** Returns a namespace without a retention or quota, as the epoch {@code id} creates it. */
     public static Namespace createPermanent(long id, String name) {
-        return new Namespace(id, name, 0, 0, id, 0, false, false);
+        return new Namespace(id, name, 0, 0, id, 0, false, false, false);
     }
 
     /** Returns why no namespace can have {@code name}, or null. A valid name needs no escaping in a URL, label or command. */
@@ -80,16 +83,24 @@ public record Namespace(
     }
 
     public Namespace withRetention(long nanos) {
-        return new Namespace(id, name, nanos, quotaBytes, openGeneration, cutoff, isClosed, isOverQuota);
+        return new Namespace(
+                id, name, nanos, quotaBytes, openGeneration, cutoff, isClosed, isOverQuota, hasPendingRetention);
+    }
+
+    public Namespace withPendingRetention(boolean isPending) {
+        return new Namespace(
+                id, name, retentionNanos, quotaBytes, openGeneration, cutoff, isClosed, isOverQuota, isPending);
     }
 
     public Namespace withQuota(long byteCount, boolean isExceeded) {
-        return new Namespace(id, name, retentionNanos, byteCount, openGeneration, cutoff, isClosed, isExceeded);
+        return new Namespace(
+                id, name, retentionNanos, byteCount, openGeneration, cutoff, isClosed, isExceeded, hasPendingRetention);
     }
 
     /** Returns this namespace with the open generation {@code epoch}. A closed one is reopened. */
     public Namespace withOpenGeneration(long epoch) {
-        return new Namespace(id, name, retentionNanos, quotaBytes, epoch, cutoff, false, isOverQuota);
+        return new Namespace(
+                id, name, retentionNanos, quotaBytes, epoch, cutoff, false, isOverQuota, hasPendingRetention);
     }
 
     /** Never lowers the cutoff (R1). */
@@ -102,16 +113,18 @@ public record Namespace(
                 openGeneration,
                 Math.max(cutoff, generation),
                 isClosed,
-                isOverQuota);
+                isOverQuota,
+                hasPendingRetention);
     }
 
     /** Returns this namespace as closed in {@code epoch}. */
     public Namespace withClosure(long epoch) {
-        return new Namespace(id, name, retentionNanos, quotaBytes, epoch, cutoff, true, isOverQuota);
+        return new Namespace(
+                id, name, retentionNanos, quotaBytes, epoch, cutoff, true, isOverQuota, hasPendingRetention);
     }
 
     /** Returns what remains of this closed namespace once all its generations have ended. */
     public Namespace toDeleted() {
-        return new Namespace(id, "", 0, 0, openGeneration, openGeneration, true, false);
+        return new Namespace(id, "", 0, 0, openGeneration, openGeneration, true, false, false);
     }
 }

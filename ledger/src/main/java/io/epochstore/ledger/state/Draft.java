@@ -10,6 +10,7 @@ import io.epochstore.core.map.NodeHealth;
 import io.epochstore.core.map.NodeInfo;
 import io.epochstore.core.map.NodeState;
 import io.epochstore.core.map.OperationState;
+import io.epochstore.core.map.OperationType;
 import io.epochstore.core.settings.Settings;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,10 +18,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -255,6 +258,9 @@ final class Draft {
             String operator,
             String reason) {
         Replacement.recordLiveMembers(this, nodes.keySet());
+        if (hasVersion5Rules() || clusterVersion >= 5) {
+            publishPendingRetentions();
+        }
         List<MapDelta.Change> changes = new ArrayList<>(assignments.size());
         assignments.forEach((partition, assignment) ->
                 changes.add(new MapDelta.Change(partition, Settling.settleSets(this, partition, assignment))));
@@ -273,6 +279,24 @@ final class Draft {
         HistoryEntry entry = new HistoryEntry(getEpoch(), timeMillis, type, names, operator, reason);
         List<HistoryEntry> history = appendBounded(base.recentHistory(), List.of(entry), MAX_HISTORY_ENTRIES);
         return new Transition(createState(delta.applyTo(base.map()), removedNodeIds, history), outcome, delta, entry);
+    }
+
+    /** An update of a namespace stays active only while its retention waits for the undo period. */
+    private void publishPendingRetentions() {
+        Set<String> pendingNames = new HashSet<>();
+        for (Operation operation : mergeOperations(new HashMap<>()).values()) {
+            if (operation.isActive() && operation.getType() == OperationType.UPDATE_NAMESPACE) {
+                pendingNames.add(
+                        Objects.requireNonNull(operation.request().namespace()).name());
+            }
+        }
+        for (Namespace baseNamespace : base.map().namespaces().listNamespaces()) {
+            Namespace namespace = namespaces.getOrDefault(baseNamespace.id(), baseNamespace);
+            boolean isPending = pendingNames.contains(namespace.name());
+            if (namespace.hasPendingRetention() != isPending) {
+                putNamespace(namespace.withPendingRetention(isPending));
+            }
+        }
     }
 
     /** Retired nodes stay in the map for operators to see, until later retirements displace them. */

@@ -60,7 +60,7 @@ class NamespaceOperationTest {
 
         assertThat(fixture.submitOperation(CREATE_NAMESPACE, arguments).state()).isEqualTo(OperationState.DONE);
         assertThat(fixture.getNamespace("builds"))
-                .isEqualTo(new Namespace(epoch, "builds", 48 * HOUR_NANOS, 1 << 30, epoch, 0, false, false));
+                .isEqualTo(new Namespace(epoch, "builds", 48 * HOUR_NANOS, 1 << 30, epoch, 0, false, false, false));
         assertThat(fixture.getState().recentHistory().getLast())
                 .isEqualTo(new HistoryEntry(
                         epoch,
@@ -219,6 +219,21 @@ class NamespaceOperationTest {
 
         checkRejected(createRequest(SWEEP, DEFAULT.withGeneration(recoveryGeneration)), "no open_generation");
         fixture.submitOperation(SWEEP, DEFAULT.withGeneration(generation));
+    }
+
+    @Test
+    void mapShowsARetentionWhileItIsPending() {
+        fixture.submitOperation(UPDATE_NAMESPACE, SHOW.withRetention(16 * HOUR_NANOS));
+        assertThat(fixture.getNamespace("show").hasPendingRetention()).isTrue();
+
+        fixture.submitOperation(UPDATE_NAMESPACE, SHOW.withRetention(0));
+        assertThat(fixture.getNamespace("show").hasPendingRetention()).isFalse();
+
+        fixture.submitOperation(UPDATE_NAMESPACE, SHOW.withRetention(16 * HOUR_NANOS));
+        fixture.runTicks(4);
+        assertThat(fixture.getNamespace("show"))
+                .returns(true, Namespace::hasRetention)
+                .returns(false, Namespace::hasPendingRetention);
     }
 
     @Test

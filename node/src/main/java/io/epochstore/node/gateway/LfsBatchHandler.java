@@ -205,11 +205,11 @@ record LfsBatchHandler(
 
     private static ObjectResponse planUpload(
             Batch batch, Namespace namespace, Pointer pointer, @Nullable Long savedSize) {
-        if (savedSize == null && namespace.hasRetention()) {
+        if (savedSize == null && (namespace.hasRetention() || namespace.hasPendingRetention())) {
             return createError(
                     pointer,
                     403,
-                    "the namespace '%s' has a retention, and Git LFS renews no object of an earlier commit, so it would be lost; use a permanent namespace"
+                    "the namespace '%s' has a retention or will get one, and Git LFS renews no object of an earlier commit, so it would be lost; use a permanent namespace"
                             .formatted(namespace.name()));
         }
         if (savedSize == null) {
