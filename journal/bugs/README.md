@@ -211,6 +211,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Ledger recovery
 
+- [forgotten-sweep-reduces-redundancy](forgotten-sweep-reduces-redundancy.md)
 - [absent-node-revives-paused-ledger](absent-node-revives-paused-ledger.md)
 - [cut-off-ledger-decides-after-recovery](cut-off-ledger-decides-after-recovery.md)
 - [dropped-retire-empties-drained-node](dropped-retire-empties-drained-node.md)

@@ -10,6 +10,7 @@ import io.epochstore.core.codec.Since;
 import io.epochstore.core.codec.Tag;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.core.version.ProcessVersion;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.UUID;
@@ -55,6 +56,7 @@ public sealed interface Response {
      * The partitions of which the store {@code storeId} holds blobs, whether or not a map assigns them to the node.
      *
      * @param hasEpochLease whether the node still reaches the majority of a ledger
+     * @param cutoffsByNamespaceId those of the store, which may be ahead of the node's stored map
      */
     @Tag(6)
     record Inventory(
@@ -62,8 +64,19 @@ public sealed interface Response {
             UUID storeId,
             List<Integer> partitions,
             @Since(3) @Nullable ProcessVersion version,
-            @Since(3) boolean hasEpochLease)
-            implements Response {}
+            @Since(3) boolean hasEpochLease,
+            @Since(5) NavigableMap<Long, Long> cutoffsByNamespaceId)
+            implements Response {
+
+        public Inventory(
+                long epoch,
+                UUID storeId,
+                List<Integer> partitions,
+                @Nullable ProcessVersion version,
+                boolean hasEpochLease) {
+            this(epoch, storeId, partitions, version, hasEpochLease, Collections.emptyNavigableMap());
+        }
+    }
 
     /** The RPC addresses of the ledger's members. Only a hint, since a storage node sends it. */
     @Tag(45)

@@ -9,6 +9,7 @@ import io.epochstore.core.message.Response;
 import io.epochstore.core.runtime.Endpoint;
 import io.epochstore.ledger.raft.rpc.MemberClient;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,15 @@ final class NodeSurvey {
     /** Returns the highest epoch that a node knows of, with or without its map. */
     long getHighestEpoch() {
         return highestEpoch;
+    }
+
+    /** Returns the highest cutoff of any store for each namespace ID. */
+    Map<Long, Long> getHighestCutoffs() {
+        Map<Long, Long> cutoffs = new HashMap<>();
+        for (Response.Inventory inventory : listInventories()) {
+            inventory.cutoffsByNamespaceId().forEach((id, cutoff) -> cutoffs.merge(id, cutoff, Math::max));
+        }
+        return cutoffs;
     }
 
     HighWaterMark getHighestMark() {

@@ -94,7 +94,7 @@ final class RecoveredState {
                 source.changeRecords(),
                 source.retention(),
                 null);
-        return RetentionRecovery.restartRetention(state);
+        return RetentionRecovery.restartRetention(state, survey.getHighestCutoffs());
     }
 
     /** Keeps of the source's record only what concerns the state and the incarnation that {@code node} still has. */

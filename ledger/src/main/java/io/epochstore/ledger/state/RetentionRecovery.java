@@ -20,8 +20,9 @@ public final class RetentionRecovery {
      * Opens a generation in every open namespace, restarts all periods and pauses deletion.
      *
      * @param state the first state of a recovered ledger, whose epoch exceeds all that the lost one has used
+     * @param storeCutoffs by namespace ID. Otherwise the stores that have applied one would differ from the others for good
      */
-    public static LedgerState restartRetention(LedgerState state) {
+    public static LedgerState restartRetention(LedgerState state, Map<Long, Long> storeCutoffs) {
         ClusterMap map = state.map();
         if (!map.hasVersion4Rules()) {
             return state;
@@ -32,7 +33,10 @@ public final class RetentionRecovery {
         for (Namespace namespace : map.namespaces().listNamespaces()) {
             // A closed namespace keeps no generation: its deletion ends all, and its reopening opens one.
             if (!namespace.isClosed()) {
-                Namespace opened = namespace.withOpenGeneration(map.epoch());
+                long storeCutoff = storeCutoffs.getOrDefault(namespace.id(), 0L);
+                Namespace opened = namespace
+                        .withOpenGeneration(map.epoch())
+                        .withCutoff(storeCutoff < map.epoch() ? storeCutoff : 0);
                 changed.add(opened);
                 generations.put(opened.id(), retention.appendOpenGeneration(opened, /* restartsPeriods= */ true));
             }

@@ -150,28 +150,30 @@ class RetentionScheduleTest {
         LedgerState lost = fixture.getState();
         ClusterMap map = lost.map();
         fixture.appendedCommands.clear();
-        fixture.replaceState(RetentionRecovery.restartRetention(new LedgerState(
-                new ClusterMap(
-                        map.clusterId(),
-                        map.epoch() + 100,
-                        map.partitionBits(),
-                        backup.map().settings(),
-                        map.nodes(),
-                        map.assignments(),
-                        map.lostDigests(),
-                        map.clusterVersion(),
-                        backup.map().namespaces()),
-                lost.nodeRecords(),
-                lost.partitionRecords(),
-                backup.operations(),
-                backup.recentHistory(),
-                lost.retiredStoreIds(),
-                lost.lastNodeId(),
-                lost.lastOperationId(),
-                lost.movedBytes(),
-                backup.changeRecords(),
-                backup.retention(),
-                null)));
+        fixture.replaceState(RetentionRecovery.restartRetention(
+                new LedgerState(
+                        new ClusterMap(
+                                map.clusterId(),
+                                map.epoch() + 100,
+                                map.partitionBits(),
+                                backup.map().settings(),
+                                map.nodes(),
+                                map.assignments(),
+                                map.lostDigests(),
+                                map.clusterVersion(),
+                                backup.map().namespaces()),
+                        lost.nodeRecords(),
+                        lost.partitionRecords(),
+                        backup.operations(),
+                        backup.recentHistory(),
+                        lost.retiredStoreIds(),
+                        lost.lastNodeId(),
+                        lost.lastOperationId(),
+                        lost.movedBytes(),
+                        backup.changeRecords(),
+                        backup.retention(),
+                        null),
+                Map.of()));
         fixture.isLeader = true;
         runFor(random.nextLong(15 * TICK_NANOS));
         // The operator repeats what the recovery has lost.

@@ -103,6 +103,22 @@ class LedgerRecoveryTest {
     }
 
     @Test
+    void keepsACutoffThatOnlyAStoreKnows() throws IOException {
+        try (TestLedger ledger = TestLedger.startFounders(directory)) {
+            StubNode node = ledger.startPlacedNodes(3).getFirst();
+            Path backup = ledger.saveBackup(1);
+            ledger.stopMembers(1, 2, 3);
+            node.storeCutoffs = new TreeMap<>(Map.of(Namespace.DEFAULT_ID, 3L));
+
+            recoverMember(ledger, 4, backup, Set.of());
+            ledger.startMembers(4);
+
+            assertThat(ledger.awaitFresh(4, "/v1/namespaces").findValuesAsString("cutoff"))
+                    .containsExactly("3");
+        }
+    }
+
+    @Test
     void recoversFromASurvivorOnlyOnceSilentNodesAreAccountedFor() throws IOException {
         try (TestLedger ledger = TestLedger.startFounders(directory)) {
             ledger.startNode("node-1").close();

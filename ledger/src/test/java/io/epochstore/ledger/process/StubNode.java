@@ -22,7 +22,9 @@ import io.epochstore.net.NettyEventLoop;
 import io.epochstore.net.NettyTransport;
 import io.epochstore.net.RpcServer;
 import io.epochstore.net.ServerConfig;
+import java.util.Collections;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,7 @@ final class StubNode implements AutoCloseable {
     private volatile boolean isReachable = true;
     private volatile long reportedEpochOffset;
     private volatile long answeredEpochOffset;
+    volatile NavigableMap<Long, Long> storeCutoffs = Collections.emptyNavigableMap();
     private volatile Response.Registered registered;
     private volatile Response.Failure quorumFailure;
     private volatile ClusterMap map;
@@ -213,7 +216,12 @@ final class StubNode implements AutoCloseable {
             }
             case Request.GetInventory _ ->
                 new Response.Inventory(
-                        maps.getEpoch(), registration.storeId(), List.of(), ProcessVersion.CURRENT, false);
+                        maps.getEpoch(),
+                        registration.storeId(),
+                        List.of(),
+                        ProcessVersion.CURRENT,
+                        false,
+                        storeCutoffs);
             case SyncRequest.SyncPartitions sync ->
                 new Response.Inventory(maps.getEpoch(), registration.storeId(), sync.partitions(), null, false);
             case BlobRequest.LocateBlobs locate ->

@@ -22,7 +22,11 @@ public final class NamespaceFixture {
     private LedgerState state = LedgerState.EMPTY;
 
     public NamespaceFixture() {
-        applyCommand(new Command.Initialize(0, LedgerFixture.CLUSTER_ID, 1, Settings.DEFAULTS, 4));
+        this(4);
+    }
+
+    public NamespaceFixture(int clusterVersion) {
+        applyCommand(new Command.Initialize(0, LedgerFixture.CLUSTER_ID, 1, Settings.DEFAULTS, clusterVersion));
     }
 
     public static OperationRequest createRequest(OperationType type, NamespaceArguments arguments) {

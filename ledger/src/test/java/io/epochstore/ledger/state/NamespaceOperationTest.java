@@ -211,7 +211,7 @@ class NamespaceOperationTest {
 
     @Test
     void generationThatARecoveryOpenedInDefaultIsNotSweepable() {
-        fixture.setState(RetentionRecovery.restartRetention(fixture.getState()));
+        fixture.setState(RetentionRecovery.restartRetention(fixture.getState(), Map.of()));
         long recoveryGeneration = fixture.getNamespace("default").openGeneration();
 
         long generation = fixture.openGeneration("default");
@@ -223,6 +223,9 @@ class NamespaceOperationTest {
 
     @Test
     void mapShowsARetentionWhileItIsPending() {
+        var fixture = new NamespaceFixture(5);
+        fixture.changeSetting("undo_period", "3h");
+        fixture.submitOperation(CREATE_NAMESPACE, SHOW);
         fixture.submitOperation(UPDATE_NAMESPACE, SHOW.withRetention(16 * HOUR_NANOS));
         assertThat(fixture.getNamespace("show").hasPendingRetention()).isTrue();
 
@@ -290,7 +293,7 @@ class NamespaceOperationTest {
         fixture.changeSetting("scrub_rate", "0");
         long recoveryEpoch = fixture.getState().getEpoch();
 
-        fixture.setState(RetentionRecovery.restartRetention(fixture.getState()));
+        fixture.setState(RetentionRecovery.restartRetention(fixture.getState(), Map.of()));
         fixture.changeSetting("deletion_paused", "0");
         IntStream.range(0, 20).forEach(_ -> fixture.applyCommand(fixture.createNextTick()));
 

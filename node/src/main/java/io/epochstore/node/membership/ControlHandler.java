@@ -88,7 +88,12 @@ public final class ControlHandler {
                 .map(PartitionUsage::partition)
                 .toList();
         return new Response.Inventory(
-                context.view().getReportedEpoch(), context.store().getStoreId(), partitions, version, hasEpochLease);
+                context.view().getReportedEpoch(),
+                context.store().getStoreId(),
+                partitions,
+                version,
+                hasEpochLease,
+                context.store().getCutoffs().byNamespace());
     }
 
     /** Needs no registration, since the ledger may need the marks before it can register anyone. */

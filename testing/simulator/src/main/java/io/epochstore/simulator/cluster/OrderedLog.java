@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -158,7 +159,7 @@ public final class OrderedLog {
         members.forEach(LedgerMember::stop);
         proposals.clear();
         LedgerState lost = getState();
-        LedgerState recovered = RetentionRecovery.restartRetention(revertRetention(lost, backup));
+        LedgerState recovered = RetentionRecovery.restartRetention(revertRetention(lost, backup), Map.of());
         byte[] barrier = encodeCommand(new Command.Barrier());
         entries.add(
                 new Entry(barrier, new Transition(recovered, Outcome.APPLIED, null, null), environment.readNanos()));
