@@ -154,7 +154,7 @@ final class MissedWriteForwarder {
                             && !map.getNode(id).isFull())
                     .findFirst()
                     .ifPresent(substituteId -> assignment.listAssignedNodeIds().stream()
-                            .filter(id -> id != substituteId)
+                            .filter(id -> !id.equals(substituteId))
                             .forEach(id -> passes.add(createPass(partition, assignment, id, substituteId))));
         }
         passes.removeIf(pass -> pass.sourceId() == selfId);
