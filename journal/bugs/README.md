@@ -402,6 +402,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Build caches
 
+- [new-gateway-loses-cache-write](new-gateway-loses-cache-write.md)
 - [retire-revives-cache-entry](retire-revives-cache-entry.md)
 - [limited-token-evicts-cache-entries](limited-token-evicts-cache-entries.md)
 - [drain-truncates-cache-download](drain-truncates-cache-download.md)

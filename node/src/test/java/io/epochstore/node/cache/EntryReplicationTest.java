@@ -2,6 +2,7 @@ package io.epochstore.node.cache;
 
 import static io.epochstore.core.message.EntryHeader.CHUNK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.epochstore.client.Failed;
 import io.epochstore.core.Digest;
@@ -153,6 +154,23 @@ class EntryReplicationTest {
         assertThat(readValue(KEY)).isEqualTo(newValue);
         scheduler.runFor(HANDOFF_DURATION);
         assertThat(readValue(KEY)).isEqualTo(newValue);
+    }
+
+    /** An open bug of the README's known issues, so its last assertion is expected to fail. */
+    @Test
+    void newGatewayReplacesAValueWithALaterTimestampThatOnlyFormerMembersHave() {
+        writeValueWithFastClock();
+        network.setMessageFilter((_, _, message) -> message instanceof EntryRequest.OfferEntries);
+        publishSet(List.of(), 3, 4, 5);
+        byte[] newValue = createValue(10);
+        assertThat(this.<Failed>waitForResult(callback -> startGateway().writeValue(KEY, newValue, callback)))
+                .isNull();
+        byte[] value = readValue(KEY);
+        assertThat(value).isNotNull();
+
+        assertThatThrownBy(() -> assertThat(value).isEqualTo(newValue))
+                .as("the expected failure; if the bug is fixed, remove this wrapper and the README's row")
+                .isInstanceOf(AssertionError.class);
     }
 
     @Test
