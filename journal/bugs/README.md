@@ -309,6 +309,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Java client and overload
 
+- [mirror-verify-skips-only-copies](mirror-verify-skips-only-copies.md)
+- [long-mirror-misses-expiry-at-its-end](long-mirror-misses-expiry-at-its-end.md)
+- [long-put-of-medium-files-confirms-expired-files](long-put-of-medium-files-confirms-expired-files.md)
 - [long-mirror-confirms-expired-blobs](long-mirror-confirms-expired-blobs.md)
 - [long-put-tree-confirms-expired-files](long-put-tree-confirms-expired-files.md)
 - [java-get-replaces-device-and-link](java-get-replaces-device-and-link.md)
@@ -355,6 +358,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## HTTP, gRPC and Git LFS
 
+- [fsspec-find-hangs-on-mutual-links](fsspec-find-hangs-on-mutual-links.md)
+- [fsspec-omits-files-without-descriptors](fsspec-omits-files-without-descriptors.md)
 - [lfs-clone-fails-after-restart-without-ledger](lfs-clone-fails-after-restart-without-ledger.md)
 - [lfs-clone-fails-during-undo-period](lfs-clone-fails-during-undo-period.md)
 - [limited-token-renews-other-namespace](limited-token-renews-other-namespace.md)
@@ -431,6 +436,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Command line and configuration
 
+- [other-client-keeps-partial-file-in-workspace](other-client-keeps-partial-file-in-workspace.md)
+- [cold-command-finds-no-member](cold-command-finds-no-member.md)
 - [empty-target-list-mirrors-into-source-cluster](empty-target-list-mirrors-into-source-cluster.md)
 - [patch-omits-selected-host](patch-omits-selected-host.md)
 - [unapproved-rack-blocks-add-all-pending](unapproved-rack-blocks-add-all-pending.md)

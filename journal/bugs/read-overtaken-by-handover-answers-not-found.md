@@ -15,4 +15,4 @@
 
 **Cost.** In such a partition, a miss takes one more round trip, and the retire waits until the set has settled. No format changes.
 
-**Test.** `HandoverLookupTest`, `ReleaseTest.retiringHolderKeepsItsBlobsWhileItIsPartOfTheCoverOfADeclaredLoss`, and `bin/reproduce read-overtaken-by-handover-answers-not-found`.
+**Test.** `HandoverLookupTest`, `ReleaseTest.retiringHolderKeepsItsBlobsWhileItIsPartOfTheCoverOfADeclaredLoss`, and the cases `read-overtaken-by-handover-answers-not-found` and `check-overtaken-by-handover-proves-absence`.

@@ -1,5 +1,7 @@
+import contextlib
 import os
 from collections.abc import Iterator
+from typing import Any
 
 import pytest
 from support import Cluster, start_cluster, wait_for_placement
@@ -45,6 +47,22 @@ def sent_requests(monkeypatch: pytest.MonkeyPatch) -> list[tuple[str, str, dict[
         if not url.endswith(("/v1/node", "/v1/placement")):
             requests.append((method, url, headers or {}))
         return send_request(self, method, url, timeout, headers, *arguments)
+
+    monkeypatch.setattr(Connections, "send_request", record_request)
+    return requests
+
+
+@pytest.fixture
+def completed_requests(monkeypatch: pytest.MonkeyPatch) -> list[tuple[str, str]]:
+    """Records the method and URL of each HTTP request that has succeeded. So only a failure's repeat is not counted."""
+    requests = []
+    send_request = Connections.send_request
+
+    @contextlib.contextmanager
+    def record_request(self: Connections, method: str, url: str, *arguments: Any, **options: Any) -> Iterator[Any]:
+        with send_request(self, method, url, *arguments, **options) as response:
+            yield response
+        requests.append((method, url))
 
     monkeypatch.setattr(Connections, "send_request", record_request)
     return requests

@@ -8,7 +8,6 @@ import random
 import signal
 import stat
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -28,14 +27,9 @@ class Cluster:
 
     def run_command(self, *arguments: object) -> str:
         environment = {**os.environ, "EPOCHSTORE_DIR": str(self.directory), "LC_ALL": "C.UTF-8"}
-        command, deadline = [LAUNCHER, *map(str, arguments)], time.monotonic() + TIMEOUT_SECONDS
-        while True:
-            result = subprocess.run(command, env=environment, text=True, capture_output=True, timeout=TIMEOUT_SECONDS)
-            sys.stderr.write(result.stderr)
-            # On busy CPUs, a new JVM may need more than the command line's 2 s for a TLS handshake.
-            if not result.returncode or "connect timed out" not in result.stderr or time.monotonic() > deadline:
-                result.check_returncode()
-                return result.stdout
+        return subprocess.check_output(
+            [LAUNCHER, *map(str, arguments)], env=environment, text=True, timeout=TIMEOUT_SECONDS
+        )
 
     def list_nodes(self) -> list[dict[str, Any]]:
         return json.loads((self.directory / "cluster.json").read_text())["nodes"]

@@ -55,17 +55,17 @@ def test_check_of_many_blobs(client):
     assert client.check_blobs([]) == CheckResult(set(), set(), set())
 
 
-def test_identical_and_saved_files_are_not_uploaded(cluster, tmp_path, sent_requests):
+def test_identical_and_saved_files_are_not_uploaded(cluster, tmp_path, completed_requests):
     client = cluster.create_client(urls=cluster.list_nodes()[0]["http_url"] + "/")
     saved, new = os.urandom(100), os.urandom(3_000_000)
     client.put_bytes(saved)
     write_files(tmp_path, {"saved": saved, "new": new, "identical": new})
-    sent_requests.clear()
+    completed_requests.clear()
 
     digests = client.put_files(tmp_path / name for name in ("saved", "new", "identical"))
 
     assert digests == [compute_digest(content) for content in (saved, new, new)]
-    assert {url[-64:] for method, url, _ in sent_requests if method == "PUT"} == {digests[1]}
+    assert [url[-64:] for method, url in completed_requests if method == "PUT"] == [digests[1]]
     assert client.get_blobs(digests) == [saved, new, new]
 
 
@@ -76,7 +76,7 @@ def test_file_that_changes_after_its_hash(client, tmp_path, new_content):
         client.put_file(path, progress=lambda *_: path.write_bytes(new_content))
 
 
-def test_requests_go_to_replicas(cluster, client, sent_requests):
+def test_requests_go_to_replicas(cluster, client, sent_requests, completed_requests):
     names_by_url = {node["http_url"]: node["name"] for node in cluster.list_nodes()}
     for _ in range(4):
         digest = client.put_bytes(os.urandom(10))
@@ -85,15 +85,16 @@ def test_requests_go_to_replicas(cluster, client, sent_requests):
         replica_names = set(location["current"])
         assert {node["name"] for node in cluster.list_replicas(digest)} == replica_names
         used_names = [names_by_url[url.split("/cas/")[0]] for _, url, _ in sent_requests if digest in url]
-        # A request may be repeated.
-        assert len(used_names) >= 2 and set(used_names) <= replica_names
+        assert set(used_names) <= replica_names
+        assert sum(digest in url for _, url in completed_requests) == 2
 
 
-def test_indirect_client_uses_only_its_url(cluster, tmp_path, sent_requests):
+def test_indirect_client_uses_only_its_url(cluster, tmp_path, sent_requests, completed_requests):
     client = cluster.create_client(direct=False)
     digests = client.put_files(write_random_files(tmp_path, 100).glob("*/*"))
-    assert len({url for method, url, _ in sent_requests if method == "PUT"}) == len(set(digests))
-    assert all(url.startswith(cluster.list_nodes()[0]["http_url"] + "/") for _, url, _ in sent_requests)
+    assert sum(method == "PUT" for method, _ in completed_requests) == len(set(digests))
+    urls = [request[1] for request in (*sent_requests, *completed_requests)]
+    assert all(url.startswith(cluster.list_nodes()[0]["http_url"] + "/") for url in urls)
 
 
 def test_progress(client, tmp_path, capsys):

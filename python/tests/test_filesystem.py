@@ -1,3 +1,5 @@
+import errno
+import itertools
 import os
 import pickle
 from pathlib import Path
@@ -7,7 +9,7 @@ import numpy
 import pytest
 from support import Cluster, compute_digest, describe_directory, write_files
 
-from epochstore import Blob, BlobNotFoundError, Client, FileEntry, RequestError
+from epochstore import Blob, BlobNotFoundError, Client, FileEntry, InvalidTreeError, RequestError, UnavailableError
 from epochstore._tree_format import encode_directory
 from epochstore.filesystem import TreeFileSystem
 
@@ -127,3 +129,31 @@ def test_numpy_reads_a_slice_without_the_rest(filesystem, client, tmp_path, sent
     digest = filesystem.info(f"{tree}/array.npy")["digest"]
     ranges = [headers["range"][6:].split("-") for _, url, headers in sent_requests if url.endswith(digest)]
     assert 0 < sum(int(last) + 1 - int(first) for first, last in ranges) < array.nbytes / 20
+
+
+def test_walk_of_mutual_links_is_refused(filesystem: TreeFileSystem, client: Client, tmp_path: Path) -> None:
+    names = [f"package-{index}" for index in range(7)]
+    source = write_files(tmp_path, {f"{name}/index.js": name.encode() for name in names})
+    for name, other_name in itertools.permutations(names, 2):
+        os.symlink(f"../{other_name}", source / name / other_name)
+    root = client.put_tree(source)
+
+    with pytest.raises(InvalidTreeError, match="behind two or more links"):
+        filesystem.find(root)
+    assert len(filesystem.find(root, maxdepth=3)) == 7 * 7
+
+
+def test_lack_of_descriptors_omits_no_directory(
+    cluster: Cluster, client: Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    root = client.put_tree(write_files(tmp_path, {"a": b"1", "d/b": b"2"}))
+    filesystem = TreeFileSystem(skip_instance_cache=True, **cluster.get_options("read"))
+    filesystem.ls(root)
+
+    def fail_read(*arguments: object) -> bytes:
+        raise OSError(errno.EMFILE, os.strerror(errno.EMFILE))
+
+    monkeypatch.setattr(filesystem._http, "read_blob", fail_read)
+
+    with pytest.raises(UnavailableError, match="Too many open files"):
+        filesystem.find(root)

@@ -50,7 +50,9 @@ def create_command(cluster, directory, script):
     return [sys.executable, directory / "script.py", json.dumps(cluster.get_options())]
 
 
-def test_workers_transfer_a_tree_and_report_its_progress(cluster, source, tmp_path, worker_processes, sent_requests):
+def test_workers_transfer_a_tree_and_report_its_progress(
+    cluster, source, tmp_path, worker_processes, completed_requests
+):
     total_bytes = sum(path.stat().st_size for path in source.glob("*/*"))
     reports = []
     cluster.run_command("namespace", "create", "workers")
@@ -61,8 +63,8 @@ def test_workers_transfer_a_tree_and_report_its_progress(cluster, source, tmp_pa
         assert len(list(client.list_blobs())) == len({path.read_bytes() for path in source.glob("*/*")}) + 8
 
     assert [process.returncode for process in worker_processes] == [0] * 6
-    # The parent transfers only the directories. A request may be repeated.
-    assert len({(method, url[-64:]) for method, url, _ in sent_requests if "/cas/" in url}) == 2 * 8
+    # The parent transfers only the directories.
+    assert sum("/cas/" in url for _, url in completed_requests) == 2 * 8
     assert reports[-1] == (total_bytes, total_bytes)
     assert describe_directory(tmp_path / "copy") == describe_directory(source)
     assert cluster.run_command("put", "--tree", source)[:64] == digest

@@ -1,5 +1,6 @@
 """A read-only fsspec file system for trees, with URLs of the form epochstore://DIGEST/PATH."""
 
+import dataclasses
 import errno
 import functools
 import os
@@ -19,9 +20,11 @@ from epochstore._tree_format import (
     decode_directory,
 )
 from epochstore.client import Client
-from epochstore.errors import EpochstoreError
+from epochstore.errors import InvalidTreeError, UnavailableError
 
 MAX_LINK_COUNT = 40
+# For one walk. Directories that link to each other have a factorial number of paths.
+MAX_NESTED_DIRECTORY_COUNT = 2000
 CACHED_DIRECTORY_COUNT = 1024
 READ_AHEAD_BYTES = 1 << 20
 
@@ -31,6 +34,12 @@ class _EnvironmentSettings:
 
     def __get__(self, instance: object, owner: object) -> list[str | None]:
         return [os.environ.get(f"EPOCHSTORE_{name}") for name in ("NODE_URL", "NODE_TOKEN", "CA_FILE")]
+
+
+@dataclasses.dataclass
+class _Walk:
+    root_link_count: int
+    nested_directory_count: int = 0
 
 
 class TreeFileSystem(AbstractFileSystem):
@@ -65,6 +74,21 @@ class TreeFileSystem(AbstractFileSystem):
             items = [_describe_entry(path, entry)]
         return items if detail else [item["name"] for item in items]
 
+    def walk(self, path: str, *args: Any, _walk: _Walk | None = None, **kwargs: Any) -> Any:
+        """fsspec passes `_walk` on to the calls for the subdirectories."""
+        try:
+            link_count = self._follow_path(path)[1]
+        except FileNotFoundError:
+            link_count = 0
+        _walk = _walk or _Walk(link_count)
+        _walk.nested_directory_count += link_count > _walk.root_link_count + 1
+        if _walk.nested_directory_count > MAX_NESTED_DIRECTORY_COUNT:
+            raise InvalidTreeError(
+                f"over {MAX_NESTED_DIRECTORY_COUNT} directories are behind two or more links, such as {path!r};"
+                " set maxdepth, or use Client.list_tree"
+            )
+        return super().walk(path, *args, _walk=_walk, **kwargs)
+
     def find(self, path: str, *args: Any, **kwargs: Any) -> Any:
         """Omits the entries of the type `link`, which fsspec would read as files."""
         if len(args) < 3:
@@ -92,10 +116,10 @@ class TreeFileSystem(AbstractFileSystem):
         return contents
 
     def cat_ranges(self, *args: Any, **kwargs: Any) -> list[Any]:
-        """Like `cat`, it returns no EpochstoreError in place of content."""
+        """Like `cat`, it returns an error in place of content only for a path that is no file."""
         contents: list[Any] = super().cat_ranges(*args, **kwargs)
         for content in contents:
-            if isinstance(content, EpochstoreError):
+            if isinstance(content, Exception) and not isinstance(content, FileNotFoundError | IsADirectoryError):
                 raise content
         return contents
 
@@ -148,7 +172,11 @@ class TreeFileSystem(AbstractFileSystem):
         return self._http.read_range(blob.digest, start, end - start, create_size_check(blob)) if start < end else b""
 
     def _fetch_directory(self, digest: str) -> tuple[int, dict[str, TreeEntry]]:
-        content = self._http.read_blob(digest, check_encoded_size)
+        try:
+            content = self._http.read_blob(digest, check_encoded_size)
+        except OSError as error:
+            # fsspec takes any OSError, such as a lack of descriptors, for an absent directory.
+            raise UnavailableError(f"cannot read the directory with digest={digest}: {error}") from error
         return len(content), decode_directory(digest, content, TreeLimits())
 
     def _list_entries(self, directory: DirectoryEntry) -> dict[str, TreeEntry]:
@@ -188,7 +216,10 @@ class TreeFileSystem(AbstractFileSystem):
         return self._resolve_ancestors(path)[-1]
 
     def _resolve_ancestors(self, path: str) -> list[FileEntry | DirectoryEntry]:
-        """Returns the entries from the root to the one that `path` names, without links."""
+        return self._follow_path(path)[0]
+
+    def _follow_path(self, path: str) -> tuple[list[FileEntry | DirectoryEntry], int]:
+        """Returns the entries from the root to the one that `path` names, without links, and the number of links."""
         digest, *names = self._strip_protocol(path).split("/")
         digest = parse_digest(digest)
         ancestors: list[FileEntry | DirectoryEntry] = [
@@ -211,7 +242,7 @@ class TreeFileSystem(AbstractFileSystem):
                     link_count += 1
                     names[:0] = entry.target.split("/")
         else:
-            return ancestors
+            return ancestors, link_count
         raise FileNotFoundError(errno.ENOENT, "The tree has no such file or directory", path)
 
 

@@ -242,6 +242,79 @@ class BulkCommandTest {
     }
 
     @Test
+    void uploadWithoutChecksFailsIfItsFirstFileHasEnded() throws IOException {
+        List<Path> files = new ArrayList<>();
+        for (int seed = 0; seed < 20; seed++) {
+            files.add(Files.write(directory.resolve("file-" + seed), createContent(seed, Limits.MAX_INLINE_BYTES + 1)));
+        }
+        // The replicas end generation 1 once the first file is saved, and accept no other before.
+        Digest firstDigest = Digest.compute(Files.readAllBytes(files.getFirst()));
+        waitForMap(client);
+        CompletableFuture.runAsync(
+                        () -> replicas.forEach(replica -> replica.override = request -> {
+                            if (request instanceof BlobRequest.Write write
+                                    && !write.digest().equals(firstDigest)
+                                    && map.epoch() == 1) {
+                                if (replicas.stream()
+                                                .filter(other -> other.blobs.containsKey(firstDigest))
+                                                .count()
+                                        < 2) {
+                                    return new Response.Failure(ErrorCode.UNAVAILABLE, 1, "scripted");
+                                }
+                                applyNextGeneration(true);
+                            }
+                            return null;
+                        }),
+                        serverLoop)
+                .join();
+
+        assertThatThrownBy(() -> new TreeClient(client).putFiles(files, (_, _) -> {}))
+                .hasMessageContaining("outlasted");
+    }
+
+    @Test
+    void mirrorFailsIfItsLastCopyEndsWhileItIsIdle() throws IOException {
+        BlobDirectory backup = BlobDirectory.createDirectory(directory);
+        writeBackupFiles(1);
+        AtomicBoolean hasEnded = new AtomicBoolean();
+        Mirror mirror = new Mirror(backup, new BlobNamespace(client, directory), false, 0, progress -> {
+            if (progress.copiedBlobCount() > 0 && !hasEnded.getAndSet(true)) {
+                advanceGeneration(true);
+            }
+        });
+
+        assertThatThrownBy(mirror::copyBlobs).hasMessageContaining("outlasted");
+    }
+
+    @Test
+    void backupNamesTheDamagedFilesWhoseBlobsTheSourceLacks() throws IOException {
+        BlobDirectory backup = BlobDirectory.createDirectory(directory);
+        List<Digest> digests = writeBackupFiles(40);
+        putBlobs(10);
+        for (Digest digest : digests.subList(0, 30)) {
+            Files.write(getBackupFile(digest), new byte[100]);
+        }
+        List<String> failures = Collections.synchronizedList(new ArrayList<>());
+        Mirror mirror = new Mirror(new BlobNamespace(client, directory), backup, true, 0, new Mirror.Listener() {
+            @Override
+            public void reportProgress(MirrorProgress progress) {}
+
+            @Override
+            public void reportMessage(String message, boolean isFailure) {
+                if (isFailure) {
+                    failures.add(message);
+                }
+            }
+        });
+
+        assertThatThrownBy(mirror::copyBlobs).hasMessageContaining("is damaged");
+
+        assertThat(failures).hasSize(20);
+        assertThat(digests.subList(10, 30))
+                .allMatch(digest -> failures.toString().contains(digest.toString()));
+    }
+
+    @Test
     void treeUploadRenewsItsFirstFilesInANewGeneration() throws IOException {
         List<Digest> digests = writeFiles(Files.createDirectory(directory.resolve("frames")), 10);
         TreeClient trees = createTreeClient(10, () -> {
@@ -301,20 +374,22 @@ class BulkCommandTest {
 
     /** Opens generation 2 of the default namespace. Replicas then refuse the requests of epoch 1, as they do at a fence. */
     private void advanceGeneration(boolean shouldEndClaims) {
+        CompletableFuture.runAsync(() -> applyNextGeneration(shouldEndClaims), serverLoop)
+                .join();
+    }
+
+    private void applyNextGeneration(boolean shouldEndClaims) {
         Namespace namespace = Namespace.INITIAL_DEFAULT.withOpenGeneration(2).withCutoff(shouldEndClaims ? 2 : 0);
         map = ScriptedReplica.createMap(2, endpoints, ScriptedReplica.createFirstAssignment())
                 .withNamespaces(new NamespaceTable(List.of(namespace), Collections.emptyNavigableMap(), null));
-        CompletableFuture.runAsync(
-                        () -> replicas.forEach(replica -> {
-                            replica.history.adoptSnapshot(map);
-                            replica.blobs.keySet().removeIf(_ -> shouldEndClaims);
-                        }),
-                        serverLoop)
-                .join();
-        refuseRequests(
-                ErrorCode.STALE_EPOCH,
-                request -> (request instanceof BlobRequest.Put put && put.epoch() < 2)
-                        || (request instanceof BlobRequest.CheckDigests check && check.epoch() < 2));
+        for (ScriptedReplica replica : replicas) {
+            replica.history.adoptSnapshot(map);
+            replica.blobs.keySet().removeIf(_ -> shouldEndClaims);
+            replica.override = request -> (request instanceof BlobRequest.Put put && put.epoch() < 2)
+                            || (request instanceof BlobRequest.CheckDigests check && check.epoch() < 2)
+                    ? new Response.Failure(ErrorCode.STALE_EPOCH, 2, "scripted")
+                    : null;
+        }
     }
 
     private EpochstoreClient createClient(Duration timeout) {

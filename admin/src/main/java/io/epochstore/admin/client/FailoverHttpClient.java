@@ -57,7 +57,8 @@ final class FailoverHttpClient implements AutoCloseable {
     JsonNode sendRequest(
             String method, String path, @Nullable Object body, String idempotencyKey, RetryDeadline deadline) {
         AdminException failure = null;
-        while (true) {
+        for (int roundIndex = 0; ; roundIndex++) {
+            boolean hasConnectTimeout = false;
             List<URI> urls = memberUrls.get();
             int firstIndex = preferredIndex;
             JsonNode staleDocument = null;
@@ -80,6 +81,7 @@ final class FailoverHttpClient implements AutoCloseable {
                     }
                     failure = failure == null || rankFailure(e) >= rankFailure(failure) ? e : failure;
                     deadline.recordFailure(e);
+                    hasConnectTimeout |= e.getCause() instanceof HttpConnectTimeoutException;
                     if (e.findProgress() != null) {
                         // This is the leader's answer, which every other member would forward too.
                         preferredIndex = index;
@@ -91,7 +93,8 @@ final class FailoverHttpClient implements AutoCloseable {
             if (staleDocument != null) {
                 return staleDocument;
             }
-            if (deadline.hasExpired()) {
+            // On busy CPUs, a new JVM spends its first connect timeouts on loading the classes of TLS.
+            if (deadline.hasExpired() && !(roundIndex == 0 && hasConnectTimeout)) {
                 throw Objects.requireNonNull(failure, "the list of ledger URLs is empty");
             }
             Polling.sleep(retryInterval);
@@ -132,13 +135,15 @@ final class FailoverHttpClient implements AutoCloseable {
                     || e instanceof HttpConnectTimeoutException
                     || e instanceof SSLHandshakeException;
             String cause = e instanceof ConnectException ? "cannot connect" : e.toString();
-            throw isChange && !isDryRun && !isUnsent
+            AdminException failure = isChange && !isDryRun && !isUnsent
                     ? new AdminException(
                             0,
                             AdminException.OUTCOME_UNKNOWN,
                             "no response from %s (%s); the request may still take effect".formatted(url, cause))
                     : new AdminException(
                             0, AdminException.UNREACHABLE, "no ledger member answers (%s: %s)".formatted(url, cause));
+            failure.initCause(e);
+            throw failure;
         } catch (InterruptedException e) {
             throw Polling.convertInterrupt(e);
         }

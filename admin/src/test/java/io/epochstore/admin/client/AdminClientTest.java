@@ -12,6 +12,7 @@ import io.epochstore.core.map.OperationType;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -44,6 +46,23 @@ class AdminClientTest {
             assertThat(client.submitOperation(DRAIN, "key").id()).isEqualTo(7);
         }
         assertThat(idempotencyKeys).containsExactly("key", "key");
+    }
+
+    @Test
+    void repeatsAFirstRoundThatCouldNotConnectInTime() throws IOException {
+        AtomicInteger roundCount = new AtomicInteger();
+        // The kernel accepts the connections, and no one answers their handshakes.
+        try (var silentMember = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+            URI silentUrl = URI.create("https://127.0.0.1:" + silentMember.getLocalPort());
+            URI workingUrl = startMember(202, "{'id': 7, 'state': 'running'}");
+            try (var client = new AdminClient(
+                    () -> List.of(roundCount.getAndIncrement() == 0 ? silentUrl : workingUrl),
+                    () -> "token",
+                    null,
+                    Duration.ZERO)) {
+                assertThat(client.submitOperation(DRAIN, "key").id()).isEqualTo(7);
+            }
+        }
     }
 
     @Test

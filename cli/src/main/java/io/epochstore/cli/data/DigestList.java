@@ -21,7 +21,7 @@ final class DigestList {
     private static final int MAX_LINE_LENGTH = 32_768;
 
     /** As an unquoted {@code echo $DIGESTS} prints. */
-    private static final Pattern DIGEST_SERIES = Pattern.compile("\\p{XDigit}{64} \\p{XDigit}{64}(\\s|$)");
+    private static final Pattern DIGEST_SERIES = Pattern.compile("\\p{XDigit}{64}[ \t]\\p{XDigit}{64}(\\s|$)");
 
     private DigestList() {}
 

@@ -22,6 +22,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -71,6 +72,7 @@ public final class BlobDirectory extends BlobCollection {
     private final AtomicLongArray confirmedCounts = new AtomicLongArray(PREFIX_COUNT);
 
     private volatile RereadPolicy rereads = new RereadPolicy(0, null);
+    private volatile UnlistedFiles unlistedFiles = new UnlistedFiles(_ -> Set.of());
 
     private BlobDirectory(Path root) throws IOException {
         this.root = root;
@@ -141,6 +143,7 @@ public final class BlobDirectory extends BlobCollection {
             for (ListedBlob blob : blobs) {
                 // Another cluster may have purged it. The source's own purges are added afterwards.
                 purgedDigests.remove(blob.digest());
+                checkOnlyCopies(unlistedFiles.advanceTo(blob.digest()), shouldVerify, reads, tracker);
                 reads.submitTask(() -> {
                     if (checkFile(blob, shouldVerify, tracker)) {
                         presentBlobs.add(blob);
@@ -193,6 +196,8 @@ public final class BlobDirectory extends BlobCollection {
     /** Precedes a run that has this directory as its target. */
     void startBackup(MirrorTracker tracker) throws IOException {
         preparedDirectories.clear();
+        // The listing for the index reports the failures.
+        unlistedFiles = new UnlistedFiles(prefix -> listPrefix(prefix, new MirrorTracker(_ -> {})));
         readPurgedDigests(tracker);
         try (BackupIndex index = new BackupIndex(root)) {
             if (!index.exists()) {
@@ -227,7 +232,13 @@ public final class BlobDirectory extends BlobCollection {
     }
 
     /** Makes the names durable, also those that a killed run has left unsynced, and replaces the index. */
-    void finishBackup(MirrorTracker tracker) throws IOException {
+    void finishBackup(boolean shouldVerify, MirrorTracker tracker) throws IOException {
+        try (TaskGroup reads = new TaskGroup(MAX_CONCURRENT_READS)) {
+            while (!unlistedFiles.isFinished()) {
+                checkOnlyCopies(unlistedFiles.advanceTo(null), shouldVerify, reads, tracker);
+            }
+            reads.awaitTasks();
+        }
         try (TaskGroup syncs = new TaskGroup(MAX_CONCURRENT_READS)) {
             for (int prefix = 0; prefix < PREFIX_COUNT; prefix++) {
                 Path directory = getPrefixPath(prefix);
@@ -397,6 +408,24 @@ public final class BlobDirectory extends BlobCollection {
             tracker.addNotice("%s is damaged, and is copied again".formatted(path));
         }
         return isIntact;
+    }
+
+    /** No run can replace a damaged file whose blob the source no longer has. */
+    private void checkOnlyCopies(List<Digest> digests, boolean shouldVerify, TaskGroup reads, MirrorTracker tracker)
+            throws IOException {
+        for (Digest digest : digests) {
+            reads.submitTask(() -> {
+                var blob = new ListedBlob(digest, readSize(digest));
+                if (!purgedDigests.contains(digest)
+                        && (shouldVerify || rereads.shouldReread(blob, FileTime.fromMillis(0)))
+                        && !isIntact(blob)
+                        && !Files.notExists(getBlobPath(digest))) {
+                    tracker.addFailure(
+                            "%s is damaged, and the source has not listed its blob; restore or delete the file"
+                                    .formatted(getBlobPath(digest)));
+                }
+            });
+        }
     }
 
     /** An unreadable file is replaced like a damaged one. */

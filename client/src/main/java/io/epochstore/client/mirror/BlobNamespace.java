@@ -27,6 +27,8 @@ import java.util.function.LongUnaryOperator;
 
 /** The namespace of a client. Its replicas verify each blob that they receive. */
 public final class BlobNamespace extends BlobCollection {
+    private static final Digest ABSENT_DIGEST = new Digest(0, 0, 0, 1);
+
     private final EpochstoreClient client;
     private final Path spoolDirectory;
     private volatile RetryPolicy retries;
@@ -108,6 +110,12 @@ public final class BlobNamespace extends BlobCollection {
 
     RetryPolicy getRetries() {
         return retries;
+    }
+
+    /** An idle client fetches no map, but the proof of an absence needs the newest one. */
+    boolean haveFirstClaimsEnded() {
+        var _ = client.findMissing(List.of(ABSENT_DIGEST), Evidence.INDEX);
+        return retries.getGenerations().hasEnded();
     }
 
     /** Throws if the namespace, the token or the addresses are wrong. */

@@ -115,13 +115,13 @@ public final class Mirror {
         switch (target) {
             case BlobNamespace namespace -> {
                 reportPurges(namespace);
-                if (namespace.getRetries().getGenerations().hasEnded()) {
+                if (namespace.haveFirstClaimsEnded()) {
                     tracker.addFailure("in the target, " + GenerationTracker.ENDED_MESSAGE);
                 }
             }
             case BlobDirectory directory -> {
                 directory.savePurgedDigests(source.getPurgedDigests());
-                directory.finishBackup(tracker);
+                directory.finishBackup(shouldVerify, tracker);
             }
         }
         return tracker.finishRun();

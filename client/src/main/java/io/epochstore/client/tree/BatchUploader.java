@@ -193,14 +193,19 @@ final class BatchUploader implements AutoCloseable {
     private List<Write> runWrites(List<Write> writes) throws IOException {
         List<CompletableFuture<PutResult.Saved>> uploads = new ArrayList<>();
         for (Write write : writes) {
+            // An outdated generation only costs a renewal, whereas a later one than the write's would hide its end.
+            retries.getGenerations().recordStart();
             uploads.add(startUpload(write));
+            if (uploads.size() == 1 && !retries.getGenerations().hasStarted()) {
+                var _ = uploads.getFirst().handle((_, _) -> true).join();
+                retries.getGenerations().recordStart();
+            }
         }
         List<Write> repeatedWrites = new ArrayList<>();
         for (int index = 0; index < writes.size(); index++) {
             Write write = writes.get(index);
             try {
                 SavedFile saved = awaitUpload(uploads.get(index));
-                retries.getGenerations().recordSuccess();
                 write.duplicates.forEach(blob -> blob.item.callback.accept(saved));
             } catch (OperationFailedException e) {
                 if (write.request.shouldRetry()) {

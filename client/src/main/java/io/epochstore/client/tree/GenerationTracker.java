@@ -41,8 +41,12 @@ public final class GenerationTracker {
         return current == null || current.openGeneration() != first.openGeneration();
     }
 
-    /** Called after each successful request. The map from before the first one may be of any age. */
-    void recordSuccess() {
+    boolean hasStarted() {
+        return firstNamespace != null;
+    }
+
+    /** Only the first call with a map counts. A map from before the first answer may be of any age, and {@link #hasEnded} then errs towards true. */
+    void recordStart() {
         if (firstNamespace == null) {
             synchronized (this) {
                 if (firstNamespace == null) {

@@ -117,7 +117,7 @@ public final class RetryPolicy {
             try {
                 T result = operation.run();
                 request.recordSuccess(result);
-                generations.recordSuccess();
+                generations.recordStart();
                 return result;
             } catch (IOException | RuntimeException e) {
                 request.recordFailure(e);
@@ -161,7 +161,7 @@ public final class RetryPolicy {
         ExistenceResult.Checked result = client.findMissing(digests, evidence);
         if (result.undecided().size() < digests.size()) {
             recordProgress();
-            generations.recordSuccess();
+            generations.recordStart();
         }
         return result;
     }
