@@ -238,6 +238,9 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Store, space, sync and repair
 
+- [bad-sector-keeps-purged-blobs](bad-sector-keeps-purged-blobs.md)
+- [steady-release-keeps-purged-blob](steady-release-keeps-purged-blob.md)
+- [full-disk-keeps-purged-blob](full-disk-keeps-purged-blob.md)
 - [limited-token-exhausts-open-uploads](limited-token-exhausts-open-uploads.md)
 - [full-cluster-reports-overload-under-quota](full-cluster-reports-overload-under-quota.md)
 - [limited-token-bypasses-upload-share](limited-token-bypasses-upload-share.md)

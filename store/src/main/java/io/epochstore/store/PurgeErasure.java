@@ -14,7 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * R8: overwrites the purged blobs of one segment with zeros, if it cannot be compacted: it has a damaged copy, or
+ * R8: overwrites the purged blobs of one segment with zeros, if it cannot be compacted: it has a damaged copy, steady removals, no space, or
  * unindexed content that a claim in an unread page may need.
  */
 record PurgeErasure(StoreContext context, ReclaimPacer pacer, Segment segment, Runnable onDone) {
@@ -38,8 +38,10 @@ record PurgeErasure(StoreContext context, ReclaimPacer pacer, Segment segment, R
                                     .submit(
                                             context.executors().background(),
                                             () -> eraseRanges(ranges),
-                                            _ -> {
-                                                segment.erasedPurgeCount = purgeCount;
+                                            isComplete -> {
+                                                if (isComplete) {
+                                                    segment.erasedPurgeCount = purgeCount;
+                                                }
                                                 pacer.scheduleStep(0, onDone);
                                             },
                                             this::handleFailure));
@@ -80,30 +82,47 @@ record PurgeErasure(StoreContext context, ReclaimPacer pacer, Segment segment, R
         return ranges;
     }
 
-    /** Writes only over bytes that are not zero, so that it allocates no hole. Blocks. */
+    /** Writes only over bytes that are not zero, so that it allocates no hole. Returns false if it has skipped an unreadable page. Blocks. */
     private boolean eraseRanges(List<Range> ranges) throws IOException {
         try (DiskFile file = context.disk().openOrCreateFile(FileNames.formatSegment(segment.id))) {
+            boolean isComplete = true;
             for (Range range : ranges) {
                 for (long offset = range.startOffset; offset < range.endOffset; offset += Limits.CHUNK_BYTES) {
-                    byte[] bytes = new byte[(int) Math.min(Limits.CHUNK_BYTES, range.endOffset - offset)];
-                    file.read(offset, bytes);
-                    erasePages(file, offset, bytes);
+                    isComplete &=
+                            eraseChunk(file, offset, (int) Math.min(Limits.CHUNK_BYTES, range.endOffset - offset));
                 }
             }
             file.sync();
-            return true;
+            return isComplete;
         }
     }
 
-    private static void erasePages(DiskFile file, long offset, byte[] bytes) throws IOException {
-        for (int startIndex = 0; startIndex < bytes.length; ) {
-            int endIndex = (int) Math.min(
-                    bytes.length, startIndex + DiskFile.PAGE_BYTES - (offset + startIndex) % DiskFile.PAGE_BYTES);
-            byte[] zeros = new byte[endIndex - startIndex];
-            if (!Arrays.equals(bytes, startIndex, endIndex, zeros, 0, zeros.length)) {
+    private static boolean eraseChunk(DiskFile file, long offset, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        boolean isRead = tryRead(file, offset, bytes);
+        boolean isComplete = true;
+        for (int startIndex = 0, endIndex; startIndex < length; startIndex = endIndex) {
+            endIndex = (int)
+                    Math.min(length, startIndex + DiskFile.PAGE_BYTES - (offset + startIndex) % DiskFile.PAGE_BYTES);
+            byte[] page = Arrays.copyOfRange(bytes, startIndex, endIndex);
+            byte[] zeros = new byte[page.length];
+            boolean isPageRead = isRead || tryRead(file, offset + startIndex, page);
+            if (!isPageRead && page.length < DiskFile.PAGE_BYTES) {
+                // The write of a part of a page would have to read the rest.
+                isComplete = false;
+            } else if (!isPageRead || !Arrays.equals(page, zeros)) {
                 file.write(offset + startIndex, zeros);
             }
-            startIndex = endIndex;
+        }
+        return isComplete;
+    }
+
+    private static boolean tryRead(DiskFile file, long offset, byte[] bytes) {
+        try {
+            file.read(offset, bytes);
+            return true;
+        } catch (IOException _) {
+            return false;
         }
     }
 

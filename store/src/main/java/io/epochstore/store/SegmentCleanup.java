@@ -64,7 +64,6 @@ final class SegmentCleanup {
 
     private boolean hasGapNewGarbage;
     private boolean hasDeadClaimRecord;
-    private boolean hasDamagedRecord;
     private volatile boolean isScanned;
     private volatile boolean hasUnknownBytes;
     private volatile boolean canPunch = true;
@@ -124,8 +123,12 @@ final class SegmentCleanup {
             pacer.scheduleStep(MAX_STEP_LOOKUPS * 64L, () -> classifyRecords(summary, endIndex));
         } else if (!matchesSpaceAccount()) {
             // The scan missed a live record, or a removal may not be durable yet. A hole would destroy that record.
-            // Its removal or repair marks the segment dirty again.
-            onDone.run();
+            // Its removal or repair marks the segment dirty again. A release may cause that for hours.
+            if (isScanned) {
+                onDone.run();
+            } else {
+                erasePurgedRecords(onDone);
+            }
         } else if (hasDeadClaimRecord) {
             pacer.runAfterRemovals(this::reclaimGarbage);
         } else {
@@ -165,9 +168,18 @@ final class SegmentCleanup {
             pacer.setUrgent(true);
         }
         if (isMerge || segment.hasPurgedRecord || exceedsThreshold(holeBytes)) {
-            relocateRecords(0, () -> punchHoles(0));
+            relocateRecords(0, () -> erasePurgedRecords(() -> punchHoles(0)));
         } else {
             punchHoles(0);
+        }
+    }
+
+    /** For a segment that stays, as it may for days with a damaged copy or a full disk. */
+    private void erasePurgedRecords(Runnable next) {
+        if (segment.hasPurgedRecord) {
+            new PurgeErasure(context, pacer, segment, next).start();
+        } else {
+            next.run();
         }
     }
 
@@ -194,12 +206,7 @@ final class SegmentCleanup {
     /** Moves the live records from {@code startIndex} on, and runs {@code fallback} if any stays. */
     private void relocateRecords(int startIndex, Runnable fallback) {
         if (startIndex == liveRecords.size()) {
-            if (segment.liveBytes > 0 && segment.hasPurgedRecord && hasDamagedRecord) {
-                // The segment stays until the damaged copy is repaired or released, which can take days.
-                new PurgeErasure(context, pacer, segment, fallback).start();
-            } else {
-                (segment.liveBytes == 0 ? onDone : fallback).run();
-            }
+            (segment.liveBytes == 0 ? onDone : fallback).run();
             return;
         }
         int startOffset = liveRecords.get(startIndex).copy().offset();
@@ -265,7 +272,7 @@ final class SegmentCleanup {
             Copy copy = copies.get(index);
             RecordFormat.Content content = contents.get(index).orElse(null);
             if (content == null) {
-                hasDamagedRecord |= context.reportDamage(copy, 0, "compaction found it corrupt or unreadable");
+                context.reportDamage(copy, 0, "compaction found it corrupt or unreadable");
             } else if (context.index().isIndexed(copy)) {
                 commits.submitRelocation(copy, content, results::add);
             }

@@ -116,6 +116,35 @@ final class PurgeTest {
     }
 
     @Test
+    void erasesABlobOnAFullDisk() {
+        fixture.enableClaims();
+        List<TestBlob> blobs = fixture.storeBlobs(20, 300);
+        fixture.restart();
+        fixture.disk.setCapacityBytes(0);
+
+        purgeDigests(List.of(blobs.get(5).digest()));
+        fixture.runForSeconds(60);
+
+        assertThat(hasContent(blobs.get(5))).isFalse();
+        assertThat(blobs).filteredOn(fixture::isReadable).hasSize(19);
+    }
+
+    @Test
+    void erasesTheBlobsAfterAnUnreadablePage() {
+        fixture.enableClaims();
+        List<TestBlob> blobs = new ArrayList<>(fixture.storeBlobs(2, 300));
+        blobs.addAll(fixture.storeBlobs(5, 10_000));
+        fixture.restart();
+        fixture.disk.failReadsAt(fixture.listFilesWithBlob(blobs.get(1)).getFirst(), 600);
+
+        purgeDigests(List.of(blobs.get(1).digest(), blobs.getLast().digest()));
+        fixture.runForSeconds(60);
+
+        assertThat(hasContent(blobs.getLast())).isFalse();
+        assertThat(blobs.subList(3, 6)).allMatch(fixture::isReadable);
+    }
+
+    @Test
     void fullDiskSavesAllPossiblePurges() {
         fixture.enableClaims();
         fixture.storeBlob(300);
