@@ -5,6 +5,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Reads, writes and "not found"
 
+- [namespace-changes-starve-large-duplicates](namespace-changes-starve-large-duplicates.md)
+- [namespace-changes-stop-small-writes](namespace-changes-stop-small-writes.md)
 - [full-cluster-expires-checked-blobs](full-cluster-expires-checked-blobs.md)
 - [node-outage-expires-checked-blobs](node-outage-expires-checked-blobs.md)
 - [old-disk-serves-purged-blob](old-disk-serves-purged-blob.md)

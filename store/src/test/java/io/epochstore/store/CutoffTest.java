@@ -138,17 +138,21 @@ final class CutoffTest {
     void restartCompletesAPurge(boolean wasDiskFull) {
         List<TestBlob> neighbors = storeBlobs(50, 300, OLD);
         fixture.writeBlob(blob, OLD);
+        String segmentName = fixture.listFilesWithBlob(blob).getFirst();
         fixture.raiseCutoffs(StoreFixture.createPurge(blob.digest(), 30));
         if (wasDiskFull) {
             fixture.disk.setCapacityBytes(fixture.disk.getAllocatedBytes() + 5000);
             fixture.runForSeconds(10);
             fixture.disk.setCapacityBytes(Long.MAX_VALUE);
         }
-        assertThat(fixture.listFilesWithBlob(blob)).isNotEmpty();
+        // A full disk erases the content in place, and leaves the compaction to the restart.
+        assertThat(fixture.listFilesWithBlob(blob)).hasSize(wasDiskFull ? 0 : 1);
+        assertThat(fixture.disk.listFiles()).contains(segmentName);
 
         fixture.restartAfterPowerLoss();
         fixture.runForSeconds(10);
 
+        assertThat(fixture.disk.listFiles()).doesNotContain(segmentName);
         assertThat(fixture.listFilesWithBlob(blob)).isEmpty();
         assertThat(neighbors).allMatch(fixture::isReadable);
     }

@@ -132,16 +132,17 @@ final class PurgeTest {
     @Test
     void erasesTheBlobsAfterAnUnreadablePage() {
         fixture.enableClaims();
-        List<TestBlob> blobs = new ArrayList<>(fixture.storeBlobs(2, 300));
-        blobs.addAll(fixture.storeBlobs(5, 10_000));
+        List<TestBlob> blobs = fixture.storeBlobs(60, 300);
+        // It stays, and keeps a hole from its page.
+        fixture.corruptBlob(blobs.get(51), SimulatedDisk.RecordPart.CONTENT);
         fixture.restart();
         fixture.disk.failReadsAt(fixture.listFilesWithBlob(blobs.get(1)).getFirst(), 600);
 
-        purgeDigests(List.of(blobs.get(1).digest(), blobs.getLast().digest()));
+        purgeDigests(List.of(blobs.get(1).digest(), blobs.get(50).digest()));
         fixture.runForSeconds(60);
 
-        assertThat(hasContent(blobs.getLast())).isFalse();
-        assertThat(blobs.subList(3, 6)).allMatch(fixture::isReadable);
+        assertThat(hasContent(blobs.get(50))).isFalse();
+        assertThat(blobs.subList(20, 50)).allMatch(fixture::isReadable);
     }
 
     @Test

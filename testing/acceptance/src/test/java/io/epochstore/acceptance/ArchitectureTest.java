@@ -29,7 +29,7 @@ class ArchitectureTest {
     private static final Pattern ADAPTER_CLASSES = Pattern.compile(
             String.join(
                     "|",
-                    "io\\.epochstore\\.core\\.process\\.(ThreadPriority|StarvationGuard|BootId|SchedulerSample).*",
+                    "io\\.epochstore\\.core\\.process\\.(ThreadPriority|StarvationGuard|BootId|SchedulerSample|OutputLinks).*",
                     "io\\.epochstore\\.ledger\\.(raft|admin|process)\\..*",
                     "io\\.epochstore\\.node\\.(process|gateway)\\..*",
                     "io\\.epochstore\\.node\\.service\\.(Spool|SealedChunk).*",

@@ -177,7 +177,10 @@ enum SeededDefect {
             "if (!log.isRemoved(index)) { removeEntries(log.findIndex(log.getEntry(index).getDigest()), _ -> true, garbage);"),
     PURGE_ACCEPTS_WRITES(
             new SourcePatch("client.WriteTarget", "map.namespaces().isPurged(digest)", "false"),
-            new SourcePatch("node.replica.WriteHandler", "if (view.getNamespaces().isPurged(digest))", "if (false)")),
+            new SourcePatch(
+                    "node.replica.WriteHandler",
+                    "return context.view().getNamespaces().isPurged(digest) ?",
+                    "return false ?")),
     PURGE_NOT_APPLIED("node.membership.CutoffApplier", "table.purgeEpochs()", "new TreeMap<>()"),
     PURGE_WITHOUT_EPOCH(
             "core.Cutoffs", "claim.generation() < byDigest.getOrDefault(digest, 0L)", "byDigest.containsKey(digest)"),
