@@ -9,6 +9,7 @@ import io.epochstore.core.map.ReplicaSet;
 import io.epochstore.core.message.LogPage;
 import io.epochstore.node.membership.NodeContext;
 import io.epochstore.node.sync.PartitionSync.Source;
+import io.epochstore.node.sync.PartitionSync.TailVerdict;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -130,16 +131,17 @@ final class LagDetector {
                 && nowNanos - listedNanosByUpload.computeIfAbsent(digest, _ -> nowNanos) < UPLOAD_TIMEOUT_NANOS;
     }
 
-    /** Runs for every heartbeat, and so examines the sources of all {@code partitions} only while a peer is unreachable. */
+    /** Runs for every heartbeat, and so examines the sources of all {@code partitions} only while an {@code UP} peer is unreachable. */
     List<Integer> listLaggingPartitions(Collection<PartitionSync> partitions) {
         listedNanosByUpload.keySet().removeIf(isReceiving.negate());
         sourcesWithExpectedBlob.removeIf(source -> source.isCancelled() || !source.lag.hasExpectedBlob());
-        Stream<PartitionSync> candidates = outagesByPeer.keySet().stream().anyMatch(this::isUnreachable)
-                ? partitions.stream()
-                : Stream.concat(
-                                sourcesWithExpectedBlob.stream().map(source -> source.owner),
-                                partitions.stream().filter(this::lacksCompleteTail))
-                        .distinct();
+        Stream<PartitionSync> candidates =
+                outagesByPeer.keySet().stream().anyMatch(id -> isUnreachable(id) && PeerHealth.isUp(context, id))
+                        ? partitions.stream()
+                        : Stream.concat(
+                                        sourcesWithExpectedBlob.stream().map(source -> source.owner),
+                                        partitions.stream().filter(this::lacksCompleteTail))
+                                .distinct();
         return candidates
                 .filter(this::isLagging)
                 .map(sync -> sync.partition)
@@ -168,10 +170,20 @@ final class LagDetector {
         return usableSources.isEmpty() || !canDetectMissedWrites(sync, usableSources, _ -> true);
     }
 
-    /** Whether the node follows tails, and counts as a copy of a set whose writes none of those lists. */
+    /** Whether the node follows tails, and counts as a copy of a set whose writes none of those lists. No {@code UP} source may be unreachable. */
     private boolean lacksCompleteTail(PartitionSync sync) {
-        return sync.followsTails()
-                && !canDetectMissedWrites(sync, listUsableSources(sync), set -> needsCompleteTail(sync, set));
+        if (!sync.followsTails()) {
+            return false;
+        }
+        boolean hasJoinedRecently = sync.hasJoinedSince(context.loop().readNanos() - QUEUE_TIMEOUT_NANOS);
+        TailVerdict verdict = sync.tailVerdict;
+        if (verdict == null || verdict.hasJoinedRecently() != hasJoinedRecently) {
+            verdict = new TailVerdict(
+                    !canDetectMissedWrites(sync, listUsableSources(sync), set -> needsCompleteTail(sync, set)),
+                    hasJoinedRecently);
+            sync.tailVerdict = verdict;
+        }
+        return verdict.isIncomplete();
     }
 
     private boolean canDetectMissedWrites(

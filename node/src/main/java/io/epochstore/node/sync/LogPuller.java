@@ -386,8 +386,10 @@ final class LogPuller {
         PartitionSync sync = source.owner;
         source.hasReceivedPage = true;
         source.pageArrivalNanos = context.loop().readNanos();
-        if (source.isTail) {
-            source.tailEpoch = answer.tailEpochs().getOrDefault(sync.partition, source.tailEpoch);
+        Long tailEpoch = source.isTail ? answer.tailEpochs().get(sync.partition) : null;
+        if (tailEpoch != null && tailEpoch != source.tailEpoch) {
+            source.tailEpoch = tailEpoch;
+            sync.tailVerdict = null;
         }
         List<LogPage.Entry> lacking = fetcher.listLacking(page.entries());
         if (lacking.isEmpty()) {

@@ -78,6 +78,8 @@ final class PartitionSync {
 
         int gapRetryCount;
 
+        private boolean isCancelled;
+
         Source(PartitionSync owner, NodeInfo node, boolean isTail) {
             this.owner = owner;
             this.nodeId = node.id();
@@ -115,15 +117,22 @@ final class PartitionSync {
             return isBackfill() ? TransferKind.BACKFILL : TransferKind.THIRD_COPY;
         }
 
-        @SuppressWarnings("ReferenceEquality")
         boolean isCancelled() {
-            return owner.sources.get(new SourceKey(nodeId, isTail)) != this;
+            return isCancelled;
         }
     }
 
     private record SourceKey(int nodeId, boolean isTail) {}
 
+    /** Whether the tails omit writes while all {@code UP} peers are reachable, and whether the node had joined only recently. */
+    record TailVerdict(boolean isIncomplete, boolean hasJoinedRecently) {}
+
     final int partition;
+
+    /** Cached by the {@link LagDetector}, until the assignment, one of its nodes or the start of a tail changes. */
+    @Nullable
+    TailVerdict tailVerdict;
+
     private final int selfId;
     private final Map<SourceKey, Source> sources =
             new TreeMap<>(Comparator.comparingInt(SourceKey::nodeId).thenComparing(SourceKey::isTail));
@@ -174,7 +183,7 @@ final class PartitionSync {
             tailsStartEpoch = newAssignment.current().startEpoch();
         }
         if (newAssignment.isDeferred(selfId) != isDeferred()) {
-            sources.clear();
+            cancelSources();
         }
         assignment = newAssignment;
         sourceNodes = newSourceNodes;
@@ -184,6 +193,7 @@ final class PartitionSync {
         if (reportEpoch != 0 && !ReportRule.isReportRelevant(map, assignment, selfId, reportEpoch)) {
             reportEpoch = 0;
         }
+        tailVerdict = null;
         pulledSourceIds.clear();
         hasUncoveredReport = false;
         boolean needsRound =
@@ -235,7 +245,9 @@ final class PartitionSync {
         }
         sources.entrySet().removeIf(entry -> {
             NodeInfo peer = peers.get(entry.getKey());
-            return peer == null || peer.incarnation() != entry.getValue().incarnation;
+            Source source = entry.getValue();
+            source.isCancelled = peer == null || peer.incarnation() != source.incarnation;
+            return source.isCancelled;
         });
         peers.forEach((key, peer) -> {
             Source source = sources.get(key);
@@ -248,8 +260,13 @@ final class PartitionSync {
         });
     }
 
-    void cancel() {
+    private void cancelSources() {
+        sources.values().forEach(source -> source.isCancelled = true);
         sources.clear();
+    }
+
+    void cancel() {
+        cancelSources();
         roundEpoch = 0;
         reportEpoch = 0;
         hasUncoveredReport = false;
@@ -321,7 +338,11 @@ final class PartitionSync {
 
     /** Whether the node began to follow tails after {@code sinceNanos}, and {@code set} has had no earlier writes. */
     boolean hasJoinedSince(ReplicaSet set, long sinceNanos) {
-        return set.startEpoch() >= tailsStartEpoch && tailsStartNanos - sinceNanos > 0;
+        return set.startEpoch() >= tailsStartEpoch && hasJoinedSince(sinceNanos);
+    }
+
+    boolean hasJoinedSince(long sinceNanos) {
+        return tailsStartNanos - sinceNanos > 0;
     }
 
     boolean isInRound() {
