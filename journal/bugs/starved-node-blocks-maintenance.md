@@ -16,6 +16,10 @@ Nothing replaces such a node: it answers heartbeats, so it is never `DOWN`, and 
 
 **This may not be the fleet's cause.** There a mean node's loop ran for a third of the time, at which this node catches up. That node also stayed behind only in the partitions that it shared with a dead one, which [have no cover](../operations-under-load.md#a-dead-node-whose-peer-has-restarted).
 
+**With [batched sync](../sync-under-steady-writes.md)** it gains 1,200 to 2,200 blobs a second, but is still refused after 60 s, in 3 of 3 runs. Its loop gets 2.5 s of CPU time in that minute, and the compilers 3.3 s.
+Each step of a fetch waits about a second for the loop, so a pull takes 1.2 to 2 s and a batch 2 to 5 s, against the probe's timeout of 4 s. With 5 busy loops, under a profiler, it caught up after about 40 s and the maintenance was accepted after 60 s.
+That profile was flat: no part of sync had over an eighth.
+
 **Not built.** A substitute for a member whose lag keeps growing. It would change the failure decisions, and add copying to a cluster that may be overloaded everywhere.
 
 **Test.** `bin/reproduce starved-node-blocks-maintenance`, which is expected to fail. Its load and its 8 busy loops suit one machine.
