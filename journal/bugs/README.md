@@ -95,6 +95,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Operations and the admin API
 
+- [paused-node-lifts-quota](paused-node-lifts-quota.md)
 - [empty-disk-blocks-drain-of-substitute](empty-disk-blocks-drain-of-substitute.md)
 - [repeated-key-refused-after-512-operations](repeated-key-refused-after-512-operations.md)
 - [lagging-node-stalls-safety-check](lagging-node-stalls-safety-check.md)
@@ -213,6 +214,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Ledger recovery
 
+- [reopened-namespace-reduces-redundancy](reopened-namespace-reduces-redundancy.md)
 - [forgotten-sweep-reduces-redundancy](forgotten-sweep-reduces-redundancy.md)
 - [absent-node-revives-paused-ledger](absent-node-revives-paused-ledger.md)
 - [cut-off-ledger-decides-after-recovery](cut-off-ledger-decides-after-recovery.md)
@@ -240,6 +242,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Store, space, sync and repair
 
+- [limited-token-blocks-other-uploads](limited-token-blocks-other-uploads.md)
+- [only-upload-reserves-all-space](only-upload-reserves-all-space.md)
 - [bad-sector-keeps-purged-blobs](bad-sector-keeps-purged-blobs.md)
 - [steady-release-keeps-purged-blob](steady-release-keeps-purged-blob.md)
 - [full-disk-keeps-purged-blob](full-disk-keeps-purged-blob.md)
@@ -441,6 +445,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Command line and configuration
 
+- [confirmed-deletion-fails-during-drain](confirmed-deletion-fails-during-drain.md)
 - [other-client-keeps-partial-file-in-workspace](other-client-keeps-partial-file-in-workspace.md)
 - [cold-command-finds-no-member](cold-command-finds-no-member.md)
 - [empty-target-list-mirrors-into-source-cluster](empty-target-list-mirrors-into-source-cluster.md)

@@ -6,7 +6,7 @@
 
 **Cause.** The recovery took the cutoffs from the newest stored map. A store makes its cutoffs durable sooner, so the returned node never got them.
 
-**Fix.** From cluster version 5, a node's inventory has its store's cutoffs, and each open namespace gets the highest.
+**Fix.** From cluster version 5, a node's inventory has its store's cutoffs, and each namespace gets the highest.
 
 **Rejected.** Restoring purges in the same way: the blob may have been written again after an earlier recovery. The runbook repeats purges.
 

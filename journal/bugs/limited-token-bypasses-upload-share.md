@@ -4,8 +4,8 @@
 
 **Symptom.** On disks two thirds full, 27 requests without content reserved 297 of 300 free MiB, and other namespaces got 507.
 
-**Cause.** An upload above the reported free space skipped `UnsavedSpace`, and the store reports none after it has refused a blob. Each account also had a half of its own.
+**Cause.** An upload above the reported free space skipped `UnsavedSpace`, and the store reports none after it has refused a blob.
 
-**Fix.** Every upload is charged, and all accounts with a quota share one half.
+**Fix.** Every upload is charged.
 
-**Test.** `ClaimTest.uploadsWithAndWithoutANamespaceShareOneHalfOfTheSpace`, and the case of this name.
+**Test.** `ClaimTest.uploadsWithoutANamespaceLeaveHalfOfTheSpaceAndBlockNoOthers`, and the case of this name.

@@ -15,7 +15,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The dry run of a request, and the state of its namespace at the same epoch.
+ * The dry run of a request, and the state of its namespace from then until {@code epoch}.
  *
  * @param definition null if no namespace has the name
  */
@@ -31,11 +31,25 @@ record NamespacePreview(long epoch, @Nullable Definition definition, OperationSt
     /** A namespace in use grows while the operator reads, so a confirmation covers this factor of its counts. */
     private static final double MAX_GROWTH_FACTOR = 1.1;
 
-    /** Throws {@code EPOCH_MISMATCH} if the epoch changes meanwhile. */
+    /** The dry run takes seconds, in which a drain makes many epochs. So it is only enclosed by two equal definitions. */
     static NamespacePreview fetchPreview(AdminClient client, OperationRequest request) {
-        // The list is read between two requests that see this epoch.
-        long epoch =
-                client.sendRequest(AdminRoute.CLUSTER).document().path("epoch").asLong();
+        Definition definition = fetchDefinition(client, request);
+        while (true) {
+            OperationStatus operation = client.previewOperation(request.withOptions(request.reason(), true, null));
+            // The submission requires this epoch, and so encloses the last definition.
+            long epoch = client.sendRequest(AdminRoute.CLUSTER)
+                    .document()
+                    .path("epoch")
+                    .asLong();
+            Definition earlierDefinition = definition;
+            definition = fetchDefinition(client, request);
+            if (Objects.equals(definition, earlierDefinition)) {
+                return new NamespacePreview(epoch, definition, operation);
+            }
+        }
+    }
+
+    private static @Nullable Definition fetchDefinition(AdminClient client, OperationRequest request) {
         AdminResponse<NamespaceList> list = client.sendRequest(AdminRoute.NAMESPACES);
         if (list.isStale()) {
             throw new CommandException(
@@ -43,7 +57,7 @@ record NamespacePreview(long epoch, @Nullable Definition definition, OperationSt
         }
         NamespaceStatus namespace = list.value()
                 .findNamespace(Objects.requireNonNull(request.namespace()).strip());
-        Definition definition = namespace == null
+        return namespace == null
                 ? null
                 : new Definition(
                         namespace.id(),
@@ -51,8 +65,6 @@ record NamespacePreview(long epoch, @Nullable Definition definition, OperationSt
                         namespace.retention(),
                         namespace.quotaBytes(),
                         namespace.operations().stream().map(OperationStatus::id).toList());
-        return new NamespacePreview(
-                epoch, definition, client.previewOperation(request.withOptions(request.reason(), true, epoch)));
     }
 
     /** Whether the confirmation of {@code shown} also holds for this later preview. */

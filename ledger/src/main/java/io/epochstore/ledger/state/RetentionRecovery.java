@@ -31,14 +31,15 @@ public final class RetentionRecovery {
         List<Namespace> changed = new ArrayList<>();
         NavigableMap<Long, List<RetentionState.Generation>> generations = new TreeMap<>();
         for (Namespace namespace : map.namespaces().listNamespaces()) {
+            long storeCutoff = storeCutoffs.getOrDefault(namespace.id(), 0L);
+            long cutoff = storeCutoff < map.epoch() ? storeCutoff : 0;
             // A closed namespace keeps no generation: its deletion ends all, and its reopening opens one.
             if (!namespace.isClosed()) {
-                long storeCutoff = storeCutoffs.getOrDefault(namespace.id(), 0L);
-                Namespace opened = namespace
-                        .withOpenGeneration(map.epoch())
-                        .withCutoff(storeCutoff < map.epoch() ? storeCutoff : 0);
+                Namespace opened = namespace.withOpenGeneration(map.epoch()).withCutoff(cutoff);
                 changed.add(opened);
                 generations.put(opened.id(), retention.appendOpenGeneration(opened, /* restartsPeriods= */ true));
+            } else if (cutoff > namespace.cutoff()) {
+                changed.add(namespace.withClosure(map.epoch()).withCutoff(cutoff));
             }
         }
         var newMap = new ClusterMap(

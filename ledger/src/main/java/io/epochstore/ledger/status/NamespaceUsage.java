@@ -39,6 +39,9 @@ public final class NamespaceUsage {
         }
     }
 
+    /** Reports are of different moments, so a smaller share of missing blobs does not make the usage an estimate. */
+    private static final double MAX_MISSING_FRACTION = 0.02;
+
     private final ClusterMap map;
     private final Map<Integer, NodeObservation> observations;
     private final Set<Integer> reporterIds = new HashSet<>();
@@ -49,6 +52,7 @@ public final class NamespaceUsage {
     private final int[] reportedWeights;
 
     private final boolean[] hasBlobs;
+    private final MissedWrites missedWrites;
     private final boolean[] hasNonMemberCopy;
     private final IntSummaryStatistics partitionWeights = new IntSummaryStatistics();
     private NamespaceList.Usage accuracy = NamespaceList.Usage.COMPLETE;
@@ -58,6 +62,7 @@ public final class NamespaceUsage {
         this.observations = observations;
         reportedWeights = new int[map.assignments().size()];
         hasBlobs = new boolean[reportedWeights.length];
+        missedWrites = new MissedWrites(reportedWeights.length);
         hasNonMemberCopy = new boolean[reportedWeights.length];
         observations.forEach(this::addReport);
         sumWeights();
@@ -91,6 +96,7 @@ public final class NamespaceUsage {
             int partition = usage.partition();
             if (partition >= 0 && partition < reportedWeights.length && usage.blobCount() > 0) {
                 reportedWeights[partition] += report.getWeight(partition);
+                missedWrites.addReport(usage, report.getWeight(partition));
                 hasBlobs[partition] = true;
                 hasNonMemberCopy[partition] |=
                         !map.getAssignment(partition).current().contains(nodeId);
@@ -122,7 +128,11 @@ public final class NamespaceUsage {
             }
             if (hasBlobs[partition]) {
                 partitionWeights.accept(weight);
+                missedWrites.finishPartition(partition, weight);
             }
+        }
+        if (missedWrites.getMissingFraction() > MAX_MISSING_FRACTION) {
+            accuracy = NamespaceList.Usage.ESTIMATED;
         }
         if (partitionWeights.getCount() == 0) {
             partitionWeights.accept(UsageWeight.TOTAL);
@@ -184,7 +194,8 @@ public final class NamespaceUsage {
 
     /** As {@link #findSize}, but the most that the reports allow. */
     public @Nullable Size findMaxSize(long namespaceId) {
-        return findSize(namespaceId, Long.MAX_VALUE, partitionWeights.getMin());
+        Size size = findSize(namespaceId, Long.MAX_VALUE, partitionWeights.getMin());
+        return size == null ? null : missedWrites.computeMaxSize(size);
     }
 
     /** As {@link #findSize}, for the generations below {@code generation}. */

@@ -222,6 +222,20 @@ class NamespaceOperationTest {
     }
 
     @Test
+    void recoveryGivesAClosedNamespaceTheCutoffOfTheStores() {
+        fixture.submitOperation(DELETE_NAMESPACE, SHOW);
+        Namespace closed = fixture.getNamespace("show");
+        fixture.changeSetting("undo_period", "4h");
+
+        fixture.setState(
+                RetentionRecovery.restartRetention(fixture.getState(), Map.of(closed.id(), closed.openGeneration())));
+
+        assertThat(fixture.getNamespace("show"))
+                .returns(true, Namespace::isClosed)
+                .returns(closed.openGeneration(), Namespace::cutoff);
+    }
+
+    @Test
     void mapShowsARetentionWhileItIsPending() {
         var fixture = new NamespaceFixture(5);
         fixture.changeSetting("undo_period", "3h");

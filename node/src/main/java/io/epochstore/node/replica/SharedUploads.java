@@ -92,7 +92,8 @@ final class SharedUploads {
     Admission openStaging(BlobRequest.OpenUpload request, NamespaceTable namespaces) {
         Namespace namespace = request.hasNamespace() ? namespaces.findOpenById(request.sharingNamespaceId()) : null;
         long namespaceId = namespace == null ? UnsavedSpace.UNKNOWN_NAMESPACE_ID : namespace.id();
-        long quotaBytes = namespace == null ? Long.MAX_VALUE : namespace.quotaBytes();
+        // An exceeded quota exempts no upload.
+        long quotaBytes = namespace == null ? Long.MAX_VALUE : namespace.isOverQuota() ? 1 : namespace.quotaBytes();
         if (quotaBytes != 0 && uploadCountsByNamespaceId.getOrDefault(namespaceId, 0) >= MAX_LIMITED_UPLOAD_COUNT) {
             return new Refusal(
                     ErrorCode.OVERLOADED,
@@ -110,7 +111,7 @@ final class SharedUploads {
             long freeBytes = store.getStatus().freeBytes();
             if (!account.tryReserve(request.size(), freeBytes)) {
                 return new Refusal(
-                        request.size() <= freeBytes && space.hasLimitedUploads()
+                        request.size() <= freeBytes && space.hasUploads(namespaceId)
                                 ? ErrorCode.OVERLOADED
                                 : ErrorCode.NO_SPACE,
                         "with size=%d, the unfinished uploads would exceed the namespace's quota, or half of the node's freeBytes=%d"

@@ -4,9 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The disk space of unfinished uploads, by namespace. No quota counts content before it is saved. So all namespaces with a quota together may
- * hold only as much as stays free, and each, in several uploads, only its quota. A namespace's only upload within its quota is exempt, since it
- * could be saved as well. Thread-safe.
+ * The disk space of unfinished uploads, by namespace. No quota counts content before it is saved. So a namespace with a quota may hold only as
+ * much as stays free and, in several uploads, only its quota. Its only upload within the quota is exempt, since that could be saved as well.
+ * Thread-safe.
  */
 public final class UnsavedSpace {
     /** The limit of a smaller quota, which must not refuse a few concurrent duplicates. */
@@ -34,7 +34,7 @@ public final class UnsavedSpace {
                 boolean isOnlyUpload = totalBytes == usedBytes + byteCount;
                 return quotaBytes == 0
                         || (isOnlyUpload && totalBytes <= quotaBytes && namespaceId != UNKNOWN_NAMESPACE_ID)
-                        || (limitedBytes + byteCount <= freeBytes - byteCount
+                        || (totalBytes <= freeBytes - byteCount
                                 && (isOnlyUpload || totalBytes <= Math.max(quotaBytes, MIN_LIMIT_BYTES)));
             }
         }
@@ -59,7 +59,6 @@ public final class UnsavedSpace {
 
         private void addBytes(long byteCount) {
             usedBytes += byteCount;
-            limitedBytes += quotaBytes == 0 ? 0 : byteCount;
             bytesByNamespaceId.merge(namespaceId, byteCount, Long::sum);
             bytesByNamespaceId.remove(namespaceId, 0L);
         }
@@ -67,12 +66,9 @@ public final class UnsavedSpace {
 
     private final Map<Long, Long> bytesByNamespaceId = new HashMap<>();
 
-    /** The sum of the accounts with a quota. */
-    private long limitedBytes;
-
-    /** Whether waiting for other uploads to end may get a refused one its space. */
-    public synchronized boolean hasLimitedUploads() {
-        return limitedBytes > 0;
+    /** Whether a refused upload of the namespace may get its space by waiting for others. */
+    synchronized boolean hasUploads(long namespaceId) {
+        return bytesByNamespaceId.containsKey(namespaceId);
     }
 
     /** {@code quotaBytes} is 0 for a namespace without a quota, which has no limit here. */

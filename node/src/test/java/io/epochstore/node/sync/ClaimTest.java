@@ -141,15 +141,23 @@ class ClaimTest extends SyncTestBase {
     }
 
     @Test
-    void uploadsWithAndWithoutANamespaceShareOneHalfOfTheSpace() {
-        publishNamespace(namespace.withQuota(1, true));
+    void uploadsWithoutANamespaceLeaveHalfOfTheSpaceAndBlockNoOthers() {
+        publishNamespace(namespace.withQuota(1L << 40, false));
         long freeBytes = limitFreeBytes();
 
-        assertThat(openUpload(1, freeBytes * 2 / 5, false)).isInstanceOf(Response.UploadWindow.class);
+        assertThat(openUpload(1, freeBytes * 49 / 100, false)).isInstanceOf(Response.UploadWindow.class);
 
-        assertFailure(openUpload(2, freeBytes / 4, true), ErrorCode.OVERLOADED);
-        assertFailure(openUpload(3, freeBytes * 4 / 5, false), ErrorCode.NO_SPACE);
-        assertThat(stores.getFirst().getStatus().freeBytes()).isGreaterThan(freeBytes / 2);
+        assertFailure(openUpload(2, freeBytes * 4 / 5, false), ErrorCode.NO_SPACE);
+        assertFailure(openUpload(3, freeBytes / 10, false), ErrorCode.OVERLOADED);
+        assertThat(openUpload(4, freeBytes / 20, true)).isInstanceOf(Response.UploadWindow.class);
+        assertThat(openUpload(5, freeBytes / 20, true)).isInstanceOf(Response.UploadWindow.class);
+    }
+
+    @Test
+    void namespaceOverItsQuotaCannotReserveAllSpace() {
+        publishNamespace(namespace.withQuota(1L << 40, true));
+
+        assertFailure(openUpload(1, limitFreeBytes() * 4 / 5, true), ErrorCode.NO_SPACE);
     }
 
     @Test

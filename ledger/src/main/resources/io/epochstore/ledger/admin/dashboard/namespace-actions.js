@@ -116,7 +116,7 @@ function promptForChange({ title, confirmLabel, namespaceId, paragraphs, createR
   });
   const runPreview = async (previewedRequest) => {
     try {
-      const preview = await retryOnNewEpoch(() => fetchPreview(previewedRequest, namespaceId));
+      const preview = await fetchPreview(previewedRequest, namespaceId);
       if (previewedRequest === request) showPreview(preview);
     } catch (error) {
       if (previewedRequest === request) showFailedPreview(prompt, error);

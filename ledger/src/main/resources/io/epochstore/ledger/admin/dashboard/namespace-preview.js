@@ -21,17 +21,30 @@ export async function retryOnNewEpoch(attempt) {
   }
 }
 
-/** Returns `{request, epoch, namespace, operation}`, all of one epoch. Rejects unless the name still has `namespaceId`, if that is defined. */
+/**
+ * Returns `{request, epoch, namespace, operation}`. Rejects unless the name still has `namespaceId`, if that is defined.
+ * The dry run takes seconds, in which a drain makes many epochs. So it is only enclosed by two equal definitions.
+ */
 export async function fetchPreview(request, namespaceId) {
-  // The list is read between two requests that see this epoch.
+  let earlier = await fetchNamespace(request.namespace, namespaceId);
+  for (;;) {
+    const operation = await previewOperation(request);
+    const later = await fetchNamespace(request.namespace, namespaceId);
+    if (formatDefinition(later.namespace) === formatDefinition(earlier.namespace)) return { request, ...later, operation };
+    earlier = later;
+  }
+}
+
+/** A submission that requires the returned epoch encloses the returned namespace. */
+async function fetchNamespace(namespaceName, namespaceId) {
   const { epoch } = await getDocument('/v1/cluster');
   const { stale, namespaces } = await getDocument('/v1/namespaces');
   if (stale || epoch === null) throw new ApiError(503, { message: 'the ledger has no majority' });
-  const namespace = namespaces.find(({ name }) => name === request.namespace);
+  const namespace = namespaces.find(({ name }) => name === namespaceName);
   if (namespaceId !== undefined && namespace?.id !== namespaceId) {
     throw new ApiError(409, { message: `this namespace has been deleted${namespace ? ', and another one now has its name' : ''}` });
   }
-  return { request, epoch, namespace, operation: await previewOperation({ ...request, expected_epoch: epoch }) };
+  return { epoch, namespace };
 }
 
 /** Whether the confirmation of `shown` also holds for the later `preview`. */
