@@ -133,9 +133,11 @@ final class PurgeTest {
     void erasesTheBlobsAfterAnUnreadablePage() {
         fixture.enableClaims();
         List<TestBlob> blobs = fixture.storeBlobs(60, 300);
+        fixture.restart();
+        fixture.runForSeconds(5);
+        assertThat(fixture.listFiles(".summary")).isNotEmpty();
         // It stays, and keeps a hole from its page.
         fixture.corruptBlob(blobs.get(51), SimulatedDisk.RecordPart.CONTENT);
-        fixture.restart();
         fixture.disk.failReadsAt(fixture.listFilesWithBlob(blobs.get(1)).getFirst(), 600);
 
         purgeDigests(List.of(blobs.get(1).digest(), blobs.get(50).digest()));
