@@ -18,7 +18,7 @@ A partition cannot renew if fewer than two current members are live and answer, 
 | **The tick carries the held time, by which the periods' starts move** | Chosen. A tick during an outage is held whole, so that nothing ends while `status` says so |
 | Hold only the affected partitions | Not built. A cutoff applies to a whole namespace |
 
-A single remaining member may have missed a write. It is taken to have them all unless it lags or is full, since otherwise every missing cover would hold expiry. The leader notices an outage after 2 to 2.5 s of silence, and that time counts.
+A single remaining member may have missed a write. The first rule took it to have them all unless it lagged or was full, and [lost blobs](bugs/paused-replica-defeats-expiry-hold.md). Now only a sync report or the write quorum counts. The leader notices an outage after 2 to 2.5 s of silence, and that time counts.
 
 ## Full clusters
 

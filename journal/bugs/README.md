@@ -9,6 +9,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 - [namespace-changes-stop-small-writes](namespace-changes-stop-small-writes.md)
 - [full-cluster-expires-checked-blobs](full-cluster-expires-checked-blobs.md)
 - [node-outage-expires-checked-blobs](node-outage-expires-checked-blobs.md)
+- [paused-replica-defeats-expiry-hold](paused-replica-defeats-expiry-hold.md)
+- [old-leader-expires-held-blobs](old-leader-expires-held-blobs.md)
 - [old-disk-serves-purged-blob](old-disk-serves-purged-blob.md)
 - [cut-off-node-reports-lifted-quota](cut-off-node-reports-lifted-quota.md)
 - [quota-refuses-renewal-during-drain](quota-refuses-renewal-during-drain.md)
@@ -54,6 +56,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 - [substitute-counts-twice](substitute-counts-twice.md)
 - [resumed-member-restores-safe-to-stop](resumed-member-restores-safe-to-stop.md)
+- [frozen-node-stays-down](frozen-node-stays-down.md)
 - [retire-accepts-earlier-verification](retire-accepts-earlier-verification.md)
 - [backlog-of-many-pages-counts-as-copy](backlog-of-many-pages-counts-as-copy.md)
 - [caught-up-member-counts-for-missed-writes](caught-up-member-counts-for-missed-writes.md)

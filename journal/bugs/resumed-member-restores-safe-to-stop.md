@@ -8,6 +8,6 @@
 
 **Fix.** A heartbeat counts from when it was sent, which the RPC server already estimates for deadlines. The copy count also omits a suspected node without a recent heartbeat during the grace period after a pause.
 
-**Cost.** A node whose heartbeats arrive over 2 s later than the connection's fastest is silent.
+**Cost.** A node whose heartbeats arrive over 2 s later than the connection's fastest is silent. That kept [a node whose clock had stopped](frozen-node-stays-down.md) `DOWN`.
 
 **Test.** `DelayedHeartbeatTest`.

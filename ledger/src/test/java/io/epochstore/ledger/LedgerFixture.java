@@ -273,7 +273,7 @@ public final class LedgerFixture {
     }
 
     public StatusReport createReport() {
-        return new StatusReport(state, observeCluster(), Map.of());
+        return new StatusReport(state, observeCluster(), Map.of(), true);
     }
 
     public ClusterObservation observeCluster() {

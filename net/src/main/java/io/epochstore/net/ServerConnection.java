@@ -268,7 +268,7 @@ final class ServerConnection extends FramedConnection implements ConnectionAdmis
         if (client != null && request instanceof Request.GetMap poll && poll.waitMillis() > 0) {
             server.handleClientPoll(poll, observedResponder);
         } else {
-            handler.handleRequest(request, admission.getSendNanos(), deadlineNanos, observedResponder);
+            handler.handleRequest(request, admission.getMeasuredSendNanos(), deadlineNanos, observedResponder);
         }
     }
 

@@ -8,6 +8,7 @@ import io.epochstore.core.message.Request;
 import io.epochstore.core.message.Response;
 import io.epochstore.core.message.Response.Failure;
 import io.epochstore.core.message.SyncRequest;
+import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.core.runtime.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -150,6 +151,11 @@ public final class ConnectionAdmission {
     /** Returns when the client sent the request that was offered last, on the loop's clock. */
     public long getSendNanos() {
         return sendNanos;
+    }
+
+    /** As {@link #getSendNanos}, but {@link RequestHandler#UNKNOWN_SEND_NANOS} if no earlier request gives a reference for the age. */
+    public long getMeasuredSendNanos() {
+        return isAgeKnown ? sendNanos : RequestHandler.UNKNOWN_SEND_NANOS;
     }
 
     /** Answers the offered request without starting it. */

@@ -6,6 +6,9 @@ import java.util.function.Consumer;
 
 /** The server side of {@link Transport}. */
 public interface RequestHandler {
+    /** The send time of a connection's first requests, which may have waited in the socket for any time. */
+    long UNKNOWN_SEND_NANOS = Long.MIN_VALUE;
+
     /** Called on the server's loop. The handler calls {@code responder} exactly once, on the loop, now or later. */
     void handleRequest(Request request, Consumer<Response> responder);
 
@@ -21,7 +24,8 @@ public interface RequestHandler {
     /**
      * The method that servers call. A handler that takes a request as a sign of life overrides it.
      *
-     * @param sendNanos for a {@code CONTROL} request, the latest time on the loop's clock at which the client can have sent it
+     * @param sendNanos for a {@code CONTROL} request, the latest time on the loop's clock at which the client can have sent it, or
+     *     {@link #UNKNOWN_SEND_NANOS}
      */
     default void handleRequest(Request request, long sendNanos, long deadlineNanos, Consumer<Response> responder) {
         handleRequest(request, deadlineNanos, responder);

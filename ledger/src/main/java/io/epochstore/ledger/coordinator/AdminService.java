@@ -121,7 +121,7 @@ final class AdminService implements LedgerAdmin {
             return new AdminResult.Failure<>(code, message);
         }
         Operation operation = ((Outcome.Decided) transition.outcome()).operation();
-        StatusReport report = new StatusReport(transition.state(), observation, new TreeMap<>());
+        StatusReport report = new StatusReport(transition.state(), observation, new TreeMap<>(), /* isLeader= */ true);
         return new AdminResult.Success<>(report.describePreview(operation, state));
     }
 
@@ -271,7 +271,9 @@ final class AdminService implements LedgerAdmin {
 
     @Override
     public void listNamespaces(Consumer<NamespaceList> callback) {
-        loop.offload(new NamespaceReport(ledger.getState(), heartbeats.observeNodes())::listNamespaces, callback);
+        loop.offload(
+                new NamespaceReport(ledger.getState(), heartbeats.observeNodes(), ledger.isLeader())::listNamespaces,
+                callback);
     }
 
     @Override
@@ -352,6 +354,7 @@ final class AdminService implements LedgerAdmin {
         LedgerState state = ledger.getState();
         ClusterObservation observation = heartbeats.observeCluster();
         Map<Long, Long> totalBytes = new TreeMap<>(totalBytesByOperationId);
-        loop.offload(() -> builder.apply(new StatusReport(state, observation, totalBytes)), callback);
+        boolean isLeader = ledger.isLeader();
+        loop.offload(() -> builder.apply(new StatusReport(state, observation, totalBytes, isLeader)), callback);
     }
 }

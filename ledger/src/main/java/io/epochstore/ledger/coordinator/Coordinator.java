@@ -126,7 +126,8 @@ public final class Coordinator implements RequestHandler, LogListener {
             case LedgerRequest.ProbeMajority probe -> responder.accept(probes.answerProbe(probe));
             case LedgerRequest.Heartbeat heartbeat -> responder.accept(handleHeartbeat(heartbeat, sendNanos));
             case LedgerRequest.ReportDiagnostics report -> {
-                diagnostics.recordReport(ledger.getMap(), report, sendNanos);
+                diagnostics.recordReport(
+                        ledger.getMap(), report, sendNanos == UNKNOWN_SEND_NANOS ? loop.readNanos() : sendNanos);
                 responder.accept(Response.DONE);
             }
             case LedgerRequest.GetMemberView _ -> responder.accept(memberViews.createView());
@@ -143,6 +144,9 @@ public final class Coordinator implements RequestHandler, LogListener {
         LogStatus status = ledger.getStatus();
         if (heartbeats.recordHeartbeat(heartbeat, sendNanos) && status.isLeader()) {
             reports.addReports(heartbeat);
+        }
+        if (heartbeats.checkExpiry(heartbeat.nodeId(), sendNanos)) {
+            return new Response.Failure(ErrorCode.EXPIRED, "the heartbeat arrived too late");
         }
         return new Response.HeartbeatAck(
                 ledger.getReportedEpoch(status),

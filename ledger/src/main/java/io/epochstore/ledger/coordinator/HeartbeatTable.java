@@ -96,6 +96,11 @@ final class HeartbeatTable {
         return true;
     }
 
+    /** See {@link NodeTracker#checkExpiry}. */
+    boolean checkExpiry(int nodeId, long sendNanos) {
+        return getTracker(nodeId).checkExpiry(sendNanos, loop.readNanos());
+    }
+
     private void recordUsage(PartitionUsage usage) {
         int partition = usage.partition();
         Assignment assignment = trackedMap.getAssignment(partition);

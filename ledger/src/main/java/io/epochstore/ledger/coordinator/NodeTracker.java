@@ -5,6 +5,7 @@ import io.epochstore.core.map.EpochLease;
 import io.epochstore.core.map.NamespaceTable;
 import io.epochstore.core.message.LedgerRequest;
 import io.epochstore.core.message.NodeStatistics;
+import io.epochstore.core.rpc.RequestHandler;
 import io.epochstore.ledger.planner.NodeContents;
 import io.epochstore.ledger.planner.NodeObservation;
 import io.epochstore.ledger.planner.UsageReport;
@@ -19,10 +20,15 @@ final class NodeTracker {
     /** Four missed heartbeats. */
     static final long SILENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    /** From this age on, the interval between heartbeats and their jitter can add up to {@link #SILENCE_NANOS}. */
+    private static final long LATE_AGE_NANOS = SILENCE_NANOS / 2;
+
+    private static final long LATENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long RATE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final double NANOS_PER_SECOND = TimeUnit.SECONDS.toNanos(1);
 
     private final PingHistory pings = new PingHistory();
+    private final ConditionTimer latenessTimer = new ConditionTimer();
     private UsageHistory usage = new UsageHistory();
     private UsageAssembler usageAssembler = new UsageAssembler();
     private Set<Integer> damagedPartitions = Set.of();
@@ -56,24 +62,47 @@ final class NodeTracker {
     /**
      * Returns false if the heartbeat is from an earlier incarnation, or was overtaken by one of a later epoch. It is a sign of life only
      * at {@code sendNanos}: a pause of this member, or a network partition, may have delayed it until after the node's crash.
+     * For the same reason, one of unknown age ends no silence.
      */
     boolean recordHeartbeat(LedgerRequest.Heartbeat heartbeat, long sendNanos, long nowNanos) {
         if (heartbeat.incarnation() != incarnation || heartbeat.epoch() < adoptedEpoch) {
             return false;
         }
         lastHeartbeat = heartbeat;
-        lastHeardNanos = selectLaterTime(lastHeardNanos, sendNanos);
         adoptedEpoch = heartbeat.epoch();
-        if (heartbeat.isDiskHealthy()) {
+        if (sendNanos != RequestHandler.UNKNOWN_SEND_NANOS) {
+            recordContact(heartbeat.isDiskHealthy(), sendNanos, nowNanos);
+        } else if (nowNanos - lastHeardNanos < SILENCE_NANOS) {
+            recordContact(heartbeat.isDiskHealthy(), nowNanos, nowNanos);
+        }
+        updateContents(heartbeat, nowNanos);
+        updateTraffic(heartbeat.statistics(), nowNanos);
+        return true;
+    }
+
+    private void recordContact(boolean isDiskHealthy, long sendNanos, long nowNanos) {
+        lastHeardNanos = selectLaterTime(lastHeardNanos, sendNanos);
+        if (isDiskHealthy) {
             if (!isResponsive(nowNanos)) {
                 pings.clearFailures();
             }
             lastHealthyNanos = hasHealthyHeartbeat ? selectLaterTime(lastHealthyNanos, sendNanos) : sendNanos;
             hasHealthyHeartbeat = true;
         }
-        updateContents(heartbeat, nowNanos);
-        updateTraffic(heartbeat.statistics(), nowNanos);
-        return true;
+    }
+
+    /**
+     * Returns whether to answer a heartbeat with {@code EXPIRED}. After the node's clock has stopped, every request on its connection
+     * seems older by the lost time. A node that gets that answer before its own timeout reconnects, which resets the reference for the age.
+     */
+    boolean checkExpiry(long sendNanos, long nowNanos) {
+        long ageNanos = sendNanos == RequestHandler.UNKNOWN_SEND_NANOS ? 0 : nowNanos - sendNanos;
+        boolean isExpired = latenessTimer.hasHeldFor(ageNanos >= LATE_AGE_NANOS, LATENESS_TIMEOUT_NANOS, nowNanos)
+                || ageNanos >= SILENCE_NANOS;
+        if (isExpired) {
+            latenessTimer.resetTimer();
+        }
+        return isExpired;
     }
 
     private static long selectLaterTime(long firstNanos, long secondNanos) {

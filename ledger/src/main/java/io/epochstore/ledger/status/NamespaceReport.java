@@ -33,13 +33,18 @@ public final class NamespaceReport {
     private final LedgerState state;
     private final NamespaceTable table;
     private final Map<Integer, NodeObservation> observations;
+
+    /** Below version 5, another member that leads may run release 0.4.0, which holds nothing. */
+    private final boolean isHoldEnforced;
+
     private @Nullable NamespaceUsage usage;
     private @Nullable RenewalOutage outage;
 
-    public NamespaceReport(LedgerState state, Map<Integer, NodeObservation> observations) {
+    public NamespaceReport(LedgerState state, Map<Integer, NodeObservation> observations, boolean isLeader) {
         this.state = state;
         this.table = state.map().namespaces();
         this.observations = observations;
+        isHoldEnforced = isLeader || state.map().hasVersion5Rules();
     }
 
     public NamespaceList listNamespaces() {
@@ -92,7 +97,8 @@ public final class NamespaceReport {
     OperationStatus describeOperation(Operation operation) {
         RetentionProgress progress =
                 operation.isActive() ? new RetentionProgress(state, observations, operation) : null;
-        List<Blocker> blockers = progress == null ? operation.blockers() : progress.listBlockers(this::getOutage);
+        List<Blocker> blockers =
+                progress == null ? operation.blockers() : progress.listBlockers(this::findHoldingOutage);
         OperationState shownState =
                 progress != null && !blockers.isEmpty() ? OperationState.BLOCKED : operation.state();
         List<Blocker> shownBlockers = progress != null && blockers.isEmpty() ? progress.listWaits() : blockers;
@@ -114,7 +120,7 @@ public final class NamespaceReport {
                 0,
                 0,
                 0,
-                progress == null ? null : progress.estimateSecondsLeft(this::getOutage),
+                progress == null ? null : progress.estimateSecondsLeft(this::findHoldingOutage),
                 describeEffect(operation),
                 null);
     }
@@ -173,14 +179,26 @@ public final class NamespaceReport {
                     "After a recovery, first repeat any lost purge, cancellation or longer retention. Then set deletion_paused=0.");
         }
         if (RetentionTick.hasHoldablePeriods(state) && getOutage().isPresent()) {
-            checks.addCheck(new HealthCheck(
-                    "EXPIRY_HELD",
-                    WARNING,
-                    "no blob expires, and no sweep or shorter retention is applied, since the blobs of %d partitions cannot be renewed"
-                            .formatted(getOutage().listPartitions().size()),
-                    "Start the absent nodes, or declare the loss of those that are gone for good. The held periods then continue.",
-                    getOutage().listAbsentNames()));
+            checks.addCheck(describeOutage());
         }
+    }
+
+    private HealthCheck describeOutage() {
+        String cause = "the blobs of %d partitions cannot be renewed"
+                .formatted(getOutage().listPartitions().size());
+        return isHoldEnforced
+                ? new HealthCheck(
+                        "EXPIRY_HELD",
+                        WARNING,
+                        "no blob expires, and no sweep or shorter retention is applied, since " + cause,
+                        "Start the absent nodes, or declare the loss of those that are gone for good. The held periods then continue.",
+                        getOutage().listAbsentNames())
+                : new HealthCheck(
+                        "RENEWALS_FAILING",
+                        WARNING,
+                        cause + ", and may expire or be swept if the ledger's leader runs a release before 0.5.0",
+                        "Set deletion_paused=1 until the absent nodes are back, unless all ledger members run 0.5.0.",
+                        getOutage().listAbsentNames());
     }
 
     private void checkNamespaces(
@@ -210,6 +228,10 @@ public final class NamespaceReport {
             usage = new NamespaceUsage(state.map(), observations);
         }
         return usage;
+    }
+
+    private @Nullable RenewalOutage findHoldingOutage() {
+        return isHoldEnforced && getOutage().isPresent() ? getOutage() : null;
     }
 
     private RenewalOutage getOutage() {

@@ -52,26 +52,43 @@ public final class RenewalOutage {
         return partitions;
     }
 
-    /** Returns the nodes of the affected partitions that do not answer or take no writes. */
+    /** Returns the nodes of the affected partitions that do not answer, take no writes or have lost their data. */
     List<String> listAbsentNames() {
         Set<Integer> nodeIds = new TreeSet<>();
-        partitions.forEach(
-                partition -> nodeIds.addAll(map.getAssignment(partition).listAssignedNodeIds()));
-        nodeIds.removeIf(id -> map.getNode(id).isLive() && !absentNodes.containsNode(id));
+        for (int partition : partitions) {
+            Assignment assignment = map.getAssignment(partition);
+            for (int nodeId : assignment.listAssignedNodeIds()) {
+                NodeInfo node = map.getNode(nodeId);
+                if (!node.isLive() || absentNodes.containsNode(nodeId) || assignment.hasSetLostBy(node)) {
+                    nodeIds.add(nodeId);
+                }
+            }
+        }
         return map.listNames(nodeIds);
     }
 
     /**
      * Whether each group of blobs (P8) has a holder that answers, from which a check can complete a write. A holder that has restarted
-     * counts, although it may be no cover: its disk is expected to be intact.
+     * counts, although it may be no cover: its disk is expected to be intact. One with known damage does not count while an absent node
+     * may have the intact copy.
      */
     private boolean hasHolders(int partition, Assignment assignment) {
-        List<NodeInfo> nodes = assignment.listAssignedNodeIds().stream()
-                .filter(id -> !absentNodes.containsNode(id))
-                .map(map::getNode)
+        List<NodeInfo> assignedNodes =
+                assignment.listAssignedNodeIds().stream().map(map::getNode).toList();
+        boolean isNodeAwaited = assignedNodes.stream()
+                .anyMatch(node -> absentNodes.containsNode(node.id())
+                        && node.state() != NodeState.RETIRED
+                        && !node.isLossDeclared());
+        List<NodeInfo> holders = assignedNodes.stream()
+                .filter(node -> !absentNodes.containsNode(node.id()))
+                .filter(node -> !(isNodeAwaited && hasKnownDamage(node.id(), partition)))
                 .toList();
-        return nodes.stream().anyMatch(node -> holdsSettledBlobs(assignment, node.id()))
-                && assignment.previous().stream().allMatch(set -> holdsWrites(partition, assignment, set, nodes));
+        return holders.stream().anyMatch(node -> holdsSettledBlobs(assignment, node.id()))
+                && assignment.previous().stream().allMatch(set -> holdsWrites(assignment, set, holders));
+    }
+
+    private boolean hasKnownDamage(int nodeId, int partition) {
+        return getObservation(nodeId).contents().damagedPartitions().contains(partition);
     }
 
     private boolean holdsSettledBlobs(Assignment assignment, int nodeId) {
@@ -79,26 +96,24 @@ public final class RenewalOutage {
                 || CopyRule.includesSettledSets(assignment, assignment.getRetainedEpoch(nodeId));
     }
 
-    /** The write quorum proves that enough members have every write. A single one is taken to, unless it is known to miss writes. */
-    private boolean holdsWrites(int partition, Assignment assignment, ReplicaSet set, List<NodeInfo> nodes) {
-        int memberCount = 0;
-        for (NodeInfo node : nodes) {
-            if (CopyRule.hasSyncedPast(assignment, set, node.id())
-                    || assignment.getRetainedEpoch(node.id()) >= set.endEpoch()) {
-                return true;
-            }
-            if (CopyRule.canAcknowledge(set, node.id()) && !node.isReformattedSince(set)) {
-                if (!node.isFull()
-                        && !getObservation(node.id())
-                                .contents()
-                                .laggingPartitions()
-                                .contains(partition)) {
-                    return true;
-                }
-                memberCount++;
-            }
+    /**
+     * Whether {@code holders} have every write of {@code set} whose loss is not declared. Only a sync report or the write quorum proves
+     * that: a member reports no lag behind peers that do not answer.
+     */
+    private boolean holdsWrites(Assignment assignment, ReplicaSet set, List<NodeInfo> holders) {
+        if (holders.stream()
+                .anyMatch(node -> CopyRule.hasSyncedPast(assignment, set, node.id())
+                        || assignment.getRetainedEpoch(node.id()) >= set.endEpoch())) {
+            return true;
         }
-        return memberCount > CopyRule.countAcknowledgers(set) - ReplicaSet.WRITE_QUORUM;
+        List<NodeInfo> missingMembers = set.listNodeIds().stream()
+                .filter(id -> CopyRule.canAcknowledge(set, id))
+                .map(map::getNode)
+                .filter(node -> !holders.contains(node) || node.hasLostDataOf(set))
+                .toList();
+        return missingMembers.size() < ReplicaSet.WRITE_QUORUM
+                || missingMembers.stream()
+                        .allMatch(node -> node.isDeclaredLostTo(set) || node.state() == NodeState.RETIRED);
     }
 
     private NodeObservation getObservation(int nodeId) {

@@ -30,14 +30,15 @@ public record RetentionProgress(LedgerState state, Map<Integer, NodeObservation>
     }
 
     /** Lists what needs an operator. */
-    List<Blocker> listBlockers(Supplier<RenewalOutage> outage) {
+    List<Blocker> listBlockers(Supplier<@Nullable RenewalOutage> outageFinder) {
         if (operation.getType().hasUndoPeriod() && isPaused()) {
             return createBlockers(
                     Blocker.Code.DELETION_PAUSED, "deletion_paused=1 keeps it from being applied", List.of());
         }
-        if (isHeld(outage)) {
-            List<Integer> partitions = outage.get().listPartitions();
-            List<String> absentNames = outage.get().listAbsentNames();
+        RenewalOutage outage = findHoldingOutage(outageFinder);
+        if (outage != null) {
+            List<Integer> partitions = outage.listPartitions();
+            List<String> absentNames = outage.listAbsentNames();
             String message = "it is held, since the blobs of %d partitions cannot be renewed; start %s"
                     .formatted(partitions.size(), absentNames);
             return List.of(Blocker.create(Blocker.Code.NODE_UNAVAILABLE, message, absentNames, partitions));
@@ -78,8 +79,8 @@ public record RetentionProgress(LedgerState state, Map<Integer, NodeObservation>
 
     /** Returns the time of the ticks that the undo period still needs, or null if there is none, or it is paused or held. */
     @Nullable
-    Long estimateSecondsLeft(Supplier<RenewalOutage> outage) {
-        if (!operation.getType().hasUndoPeriod() || isPaused() || isHeld(outage)) {
+    Long estimateSecondsLeft(Supplier<@Nullable RenewalOutage> outageFinder) {
+        if (!operation.getType().hasUndoPeriod() || isPaused() || findHoldingOutage(outageFinder) != null) {
             return null;
         }
         Settings settings = state.map().settings();
@@ -95,12 +96,12 @@ public record RetentionProgress(LedgerState state, Map<Integer, NodeObservation>
         return operation.epoch() <= state.retention().fencedEpoch();
     }
 
-    private boolean isHeld(Supplier<RenewalOutage> outage) {
+    private @Nullable RenewalOutage findHoldingOutage(Supplier<@Nullable RenewalOutage> outageFinder) {
         // Below version 5, the leader postpones the whole tick.
         boolean isHoldable = state.map().hasVersion5Rules()
                 ? RetentionTick.isHoldable(operation)
                 : operation.getType().hasUndoPeriod() && RetentionTick.hasHoldablePeriods(state);
-        return isHoldable && outage.get().isPresent();
+        return isHoldable ? outageFinder.get() : null;
     }
 
     private boolean isPaused() {

@@ -49,12 +49,16 @@ public final class StatusReport {
     private final NamespaceReport namespaces;
     private final Map<Long, Long> totalBytesByOperationId;
 
-    public StatusReport(LedgerState state, ClusterObservation observation, Map<Long, Long> totalBytesByOperationId) {
+    public StatusReport(
+            LedgerState state,
+            ClusterObservation observation,
+            Map<Long, Long> totalBytesByOperationId,
+            boolean isLeader) {
         this.state = state;
         this.map = state.map();
         this.observation = observation;
         this.layout = new Layout(state, observation);
-        this.namespaces = new NamespaceReport(state, observation.nodes());
+        this.namespaces = new NamespaceReport(state, observation.nodes(), isLeader);
         this.totalBytesByOperationId = totalBytesByOperationId;
     }
 

@@ -126,7 +126,7 @@ class CopyCountTest {
         assertThat(table.hasPendingReports()).isFalse();
         assertThat(table.hasMissingReports()).isTrue();
         assertThat(table.countUnheardNodes()).isEqualTo(3);
-        ClusterStatus cluster = new StatusReport(fixture.getState(), table.observeCluster(), Map.of())
+        ClusterStatus cluster = new StatusReport(fixture.getState(), table.observeCluster(), Map.of(), true)
                 .describeCluster(new MemberFacts(fixture.getStatus(), 0, 0));
         assertThat(cluster.minLiveCopies()).isZero();
         assertThat(cluster.blobCount()).isNull();

@@ -264,7 +264,7 @@ class RecoveryEvidenceTest {
 
         var status =
                 new LogStatus("ledger-1", "ledger-1", true, true, 0, new LedgerMembership(1, List.of(), List.of()));
-        StatusReport report = new StatusReport(recoverLedger(backup), cluster.observeCluster(), Map.of());
+        StatusReport report = new StatusReport(recoverLedger(backup), cluster.observeCluster(), Map.of(), true);
 
         assertThat(report.listNodes()).noneMatch(NodeStatus::retiring);
         assertThat(report.describeCluster(new MemberFacts(status, 0, 0)).checks())

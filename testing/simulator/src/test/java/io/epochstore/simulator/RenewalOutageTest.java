@@ -72,6 +72,47 @@ class RenewalOutageTest {
     }
 
     @Test
+    void outageOfTheOnlyTwoHoldersExpiresNoCheckedBlob() {
+        createNamespace(RETENTION);
+        StorageMachine pausedHome = homes.getFirst();
+        List<StorageMachine> holders = homes.subList(1, 3);
+        Digest digest =
+                environment.createBlob(BLOB_BYTES, candidate -> cluster.getMap().getPartition(candidate) == 0);
+        environment.network.isolate(pausedHome.getEndpoint());
+        assertThat(this.<PutResult>awaitResult(callback -> client.putBlob(NAMESPACE, digest, callback)))
+                .isInstanceOf(PutResult.Saved.class);
+        stopMachines(holders);
+        environment.network.reconnect(pausedHome.getEndpoint());
+        checkFor(RETENTION.multipliedBy(2), digest);
+        assertThat(pausedHome.holdsCopy(digest)).isFalse();
+        assertThat(listCheckCodes()).contains("EXPIRY_HELD");
+
+        holders.forEach(StorageMachine::start);
+        checkFor(RETENTION, digest);
+        assertThat(listCheckCodes()).doesNotContain("EXPIRY_HELD");
+        assertThat(readBlob(digest)).isInstanceOf(GetResult.Found.class);
+    }
+
+    @Test
+    void declaredLossOfTwoReplicasEndsTheHold() {
+        createNamespace(RETENTION);
+        Digest digest = saveBlob();
+        List<StorageMachine> lostHomes = homes.subList(0, 2);
+        stopMachines(lostHomes);
+        environment.scheduler.runFor(RETENTION);
+        assertThat(listCheckCodes()).contains("EXPIRY_HELD");
+
+        simulation.operator.submitOperation(
+                cluster.log.findLeader(),
+                OperationType.DECLARE_LOSS,
+                lostHomes.stream().map(StorageMachine::getName).toList(),
+                _ -> {});
+        environment.scheduler.runFor(RETENTION.multipliedBy(2));
+        assertThat(listCheckCodes()).doesNotContain("EXPIRY_HELD");
+        assertThat(readBlob(digest)).isInstanceOf(GetResult.NotFound.class);
+    }
+
+    @Test
     void outageHoldsASweepAndAShorterRetentionButNoDeletionOrPurge() {
         createNamespace(Duration.ofHours(1));
         submitOperation(OperationType.CREATE_NAMESPACE, NamespaceArguments.of("y"));

@@ -98,7 +98,7 @@ final class SimulatedConnection implements ConnectionAdmission.Connection {
         for (NetworkObserver observer : network.listObservers()) {
             observer.observeRequest(delivery.call.client, server, request);
         }
-        handlerSupplier.get().handleRequest(request, admission.getSendNanos(), deadlineNanos, response -> {
+        handlerSupplier.get().handleRequest(request, admission.getMeasuredSendNanos(), deadlineNanos, response -> {
             if (loop.isKilled()) {
                 return;
             }
