@@ -200,6 +200,7 @@ def test_failed_batch_stays_a_batch(
         response = MESSAGES["BatchUpdateBlobsResponse"]()
         for item in MESSAGES["BatchUpdateBlobsRequest"].FromString(request).requests:
             response.responses.add(digest=item.digest)
+            node.blobs[item.digest.hash] = item.data
         batch_sizes.append(len(response.responses))
         return response.SerializeToString()
 

@@ -22,7 +22,6 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileAttribute;
-import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -415,17 +414,29 @@ public final class BlobDirectory extends BlobCollection {
             throws IOException {
         for (Digest digest : digests) {
             reads.submitTask(() -> {
-                var blob = new ListedBlob(digest, readSize(digest));
-                if (!purgedDigests.contains(digest)
-                        && (shouldVerify || rereads.shouldReread(blob, FileTime.fromMillis(0)))
-                        && !isIntact(blob)
-                        && !Files.notExists(getBlobPath(digest))) {
+                if (!purgedDigests.contains(digest) && isOnlyCopyDamaged(digest, shouldVerify, tracker)) {
                     tracker.addFailure(
                             "%s is damaged, and the source has not listed its blob; restore or delete the file"
                                     .formatted(getBlobPath(digest)));
                 }
             });
         }
+    }
+
+    /** The index reports a file that is gone. */
+    private boolean isOnlyCopyDamaged(Digest digest, boolean shouldVerify, MirrorTracker tracker) {
+        BasicFileAttributes attributes;
+        try {
+            attributes = Files.readAttributes(getBlobPath(digest), BasicFileAttributes.class);
+        } catch (IOException e) {
+            return !(e instanceof NoSuchFileException);
+        }
+        var blob = new ListedBlob(digest, attributes.size());
+        if (!shouldVerify && !rereads.shouldReread(blob, attributes.lastModifiedTime())) {
+            tracker.addUnreadBlobs(1);
+            return false;
+        }
+        return !isIntact(blob);
     }
 
     /** An unreadable file is replaced like a damaged one. */

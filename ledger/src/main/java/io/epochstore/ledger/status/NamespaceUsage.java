@@ -42,6 +42,9 @@ public final class NamespaceUsage {
     /** Reports are of different moments, so a smaller share of missing blobs does not make the usage an estimate. */
     private static final double MAX_MISSING_FRACTION = 0.02;
 
+    /** Of a mean node's partitions. The report of a node that lags in fewer is still better than none. */
+    private static final double MIN_LAGGING_FRACTION = 0.25;
+
     private final ClusterMap map;
     private final Map<Integer, NodeObservation> observations;
     private final Set<Integer> reporterIds = new HashSet<>();
@@ -64,8 +67,41 @@ public final class NamespaceUsage {
         hasBlobs = new boolean[reportedWeights.length];
         missedWrites = new MissedWrites(reportedWeights.length);
         hasNonMemberCopy = new boolean[reportedWeights.length];
-        observations.forEach(this::addReport);
+        Set<Integer> omittedIds = findReplaceableLaggingIds();
+        observations.forEach((nodeId, node) -> {
+            if (!omittedIds.contains(nodeId)) {
+                addReport(nodeId, node);
+            }
+        });
         sumWeights();
+    }
+
+    /** A node that is catching up counts as silent, if each of its partitions has a complete member that reports and does not lag. */
+    private Set<Integer> findReplaceableLaggingIds() {
+        Set<Integer> laggingIds = new HashSet<>();
+        observations.forEach((nodeId, node) -> {
+            int laggingCount = node.contents().laggingPartitions().size();
+            if (laggingCount > MIN_LAGGING_FRACTION * ReplicaSet.SIZE * reportedWeights.length / observations.size()) {
+                laggingIds.add(nodeId);
+            }
+        });
+        Set<Integer> replaceableIds = new HashSet<>(laggingIds);
+        for (int partition = 0; partition < reportedWeights.length && !replaceableIds.isEmpty(); partition++) {
+            Assignment assignment = map.getAssignment(partition);
+            List<Integer> memberIds = assignment.current().listNodeIds();
+            if (memberIds.stream().noneMatch(id -> !laggingIds.contains(id) && isCompleteReporter(assignment, id))) {
+                assignment.listAssignedNodeIds().forEach(replaceableIds::remove);
+            }
+        }
+        return replaceableIds;
+    }
+
+    private boolean isCompleteReporter(Assignment assignment, int nodeId) {
+        NodeObservation node = observations.getOrDefault(nodeId, NodeObservation.UNKNOWN);
+        return node.isResponsive()
+                && !node.contents().latestUsage().equals(UsageReport.NONE)
+                && !map.getNode(nodeId).isFull()
+                && CopyRule.holdsEndedSets(map, assignment, nodeId);
     }
 
     private void addReport(int nodeId, NodeObservation node) {

@@ -48,9 +48,9 @@ final class BatchTransfer implements TransferScheduler.Transfer {
         this.startListener = startListener;
     }
 
-    boolean hasRoomFor(List<LogPage.Entry> entries) {
+    boolean hasRoomFor(List<LogPage.Entry> entries, long maxBytes) {
         return itemsByDigest.size() + entries.size() <= MAX_BLOBS
-                && byteCount + entries.stream().mapToLong(LogPage.Entry::size).sum() <= MAX_BYTES
+                && byteCount + entries.stream().mapToLong(LogPage.Entry::size).sum() <= Math.min(MAX_BYTES, maxBytes)
                 && entries.stream().noneMatch(entry -> itemsByDigest.containsKey(entry.digest()));
     }
 

@@ -35,6 +35,9 @@ import org.jspecify.annotations.Nullable;
 final class BlobFetcher {
     private static final long PING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** At the full budget. It limits the batches that join several partitions. */
+    private static final int MIN_BATCHES_PER_SECOND = 4;
+
     /** What transfers report to. */
     interface Observer {
         void recordRequest(BlobSource source);
@@ -187,7 +190,8 @@ final class BlobFetcher {
     private void submitBatch(TransferRoute route, List<LogPage.Entry> entries, Consumer<WriteResult> callback) {
         var key = new BatchKey(route.source(), route.kind(), route.computeRank());
         BatchTransfer batch = openBatches.get(key);
-        if (batch != null && batch.hasRoomFor(entries)) {
+        // A partition that becomes urgent waits for the batch under way, and takes all of its own batch along.
+        if (batch != null && batch.hasRoomFor(entries, throttle.getBudgetBytesPerSecond() / MIN_BATCHES_PER_SECOND)) {
             batch.addEntries(route, entries, callback);
             return;
         }

@@ -144,6 +144,10 @@ final class RepairThrottle {
         return 0;
     }
 
+    long getBudgetBytesPerSecond() {
+        return budgetBytesPerSecond;
+    }
+
     /** Reverts {@link #tryAcquire} for {@code byteCount}. */
     void refundBytes(long byteCount) {
         debtBytes -= (double) byteCount;
