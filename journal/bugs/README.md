@@ -98,6 +98,8 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Operations and the admin API
 
+- [catching-up-node-keeps-quota-flag](catching-up-node-keeps-quota-flag.md)
+- [catching-up-node-hides-exceeded-quota](catching-up-node-hides-exceeded-quota.md)
 - [paused-node-lifts-quota](paused-node-lifts-quota.md)
 - [empty-disk-blocks-drain-of-substitute](empty-disk-blocks-drain-of-substitute.md)
 - [repeated-key-refused-after-512-operations](repeated-key-refused-after-512-operations.md)
@@ -321,6 +323,7 @@ One file for each bug: its symptom, cause, fix, rejected fixes and test. Its nam
 
 ## Java client and overload
 
+- [backup-skips-modified-only-copy](backup-skips-modified-only-copy.md)
 - [mirror-verify-skips-only-copies](mirror-verify-skips-only-copies.md)
 - [long-mirror-misses-expiry-at-its-end](long-mirror-misses-expiry-at-its-end.md)
 - [long-put-of-medium-files-confirms-expired-files](long-put-of-medium-files-confirms-expired-files.md)

@@ -87,6 +87,9 @@ final class CoordinatorFixture implements LedgerLog, Transport {
         /** The most blobs that it holds of one partition. */
         long maxBlobCount = Long.MAX_VALUE;
 
+        /** The most claims of one generation that it holds in one partition. */
+        long maxClaimCount = Long.MAX_VALUE;
+
         long maxAppliedEpoch = Long.MAX_VALUE;
 
         final BitSet heldPartitions = new BitSet();
@@ -373,7 +376,7 @@ final class CoordinatorFixture implements LedgerLog, Transport {
     private List<ClaimUsage> listClaimUsage(FakeNode node) {
         return blobsPerPartitionByClaim.entrySet().stream()
                 .map(entry -> {
-                    long blobCount = entry.getValue() * node.heldPartitions.cardinality();
+                    long blobCount = Math.min(entry.getValue(), node.maxClaimCount) * node.heldPartitions.cardinality();
                     return new ClaimUsage(entry.getKey(), blobCount, blobCount * claimBlobBytes);
                 })
                 .toList();

@@ -62,6 +62,18 @@ class NamespaceStatusTest {
     }
 
     @Test
+    void usageOmitsTheReportOfANodeThatIsCatchingUp() {
+        CoordinatorFixture.FakeNode node = fixture.nodes.get("node-1");
+        node.maxClaimCount = 1;
+        node.maxBlobCount = 2;
+        node.laggingPartitions = node.heldPartitions.stream().boxed().toList();
+
+        fixture.runSeconds(4);
+
+        checkEstimate();
+    }
+
+    @Test
     void usageIsEstimatedWhileCopiesAreMissingOrSurplus() {
         fixture.runOperation(OperationType.DRAIN, "node-1");
         fixture.runSeconds(4);
