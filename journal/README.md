@@ -173,6 +173,7 @@ The options in bold would give, or have given, a wrong answer or lost data. Add 
 | [own-gains](own-gains.md) | Each change for speed, timed alone | |
 | [cost-of-safety](cost-of-safety.md) | What the safety rules of 0.2.0 cost | |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes of 0.3.0 cost | |
+| [cost-of-fixes-0.5.0](cost-of-fixes-0.5.0.md) | What the fixes of 0.5.0 cost, their independent tests and the open leads | |
 | [baseline](baseline.md) | The first correct runs | |
 | [past-figures](past-figures.md) | Figures that the manual no longer gives | |
 
