@@ -24,8 +24,8 @@ def encode_string(text: str) -> bytes:
 
 
 def encode_heartbeat(node_id: int, epoch: int) -> bytes:
-    # The tag, node ID, incarnation, epoch and disk health; 2 empty lists, 15 statistics, and 9 empty or null fields.
-    return bytes([31]) + encode_integer(node_id) + b"\1" + encode_integer(epoch) + b"\1" + bytes(2 + 15 + 9)
+    # The tag, node ID, incarnation, epoch and disk health; 2 empty lists, 15 statistics, and 12 empty or null fields.
+    return bytes([31]) + encode_integer(node_id) + b"\1" + encode_integer(epoch) + b"\1" + bytes(2 + 15 + 12)
 
 
 def encode_request(body: bytes) -> bytes:
@@ -46,7 +46,7 @@ class RpcConnection:
         self.reader = self.socket.makefile("rb")
         token_hash = hashlib.sha256(token.encode()).hexdigest() if token else ""
         hello = (
-            b"EPST\0\3\0\0" + encode_string(token_hash) + b"\0" + encode_string("") + encode_string("test") + b"\3\3"
+            b"EPST\0\4\0\0" + encode_string(token_hash) + b"\0" + encode_string("") + encode_string("test") + b"\4\4"
         )
         self.socket.sendall(struct.pack(">IQ", 8 + len(hello), 0) + hello)
         self.read_body()
