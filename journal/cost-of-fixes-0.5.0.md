@@ -34,7 +34,8 @@ Model-run tests read the fixes and tried to break them on real processes. Their 
 | Caches, quotas and recovery | 5, with 3 regressions |
 | The fixes of those finds | 3. Their own fixes have had no independent test |
 
-The simulator passed the seeds 33000000 to 33009999 at 60b7a111.
+The simulator passed the seeds 33000000 to 33009999 at 60b7a111. There, `bin/reproduce --fixed` passed 436 of 440 cases on a saturated machine. Three spoke version 3 of the RPC protocol, and pass at version 4.
+`many-generations-exceed-heartbeat` takes up to 20 minutes, and met the runner's timeout of 15, which is now 30.
 
 Three changed tests are weaker than before:
 

@@ -14,7 +14,7 @@ from runner.session import add_session_options, run_session
 DIRECTORY = ROOT_DIRECTORY / "testing" / "reproductions"
 EXPECTED_FAILURES = tomllib.loads((DIRECTORY / "expected-failures.toml").read_text())
 ENVIRONMENT = {"PYTHONPATH": str(DIRECTORY / "support"), "PYTHONUNBUFFERED": "1"}
-TIMEOUT_SECONDS = 900
+TIMEOUT_SECONDS = 1800
 # Most cases wait for timers, and use under one core on average.
 MIN_CORE_COUNT = 1.25
 # Builds the earlier releases, which downloads their dependencies.
