@@ -19,7 +19,16 @@ bin/epochstore bench workloads/churn.json --tls --server-cpus 0-15 --dir /dev/sh
 | Slowest operation (ms) | 827; 163; 105 | 107; 105; 103 |
 | The nodes' CPU time for each operation (µs) | 95.5; 87.7; 87.5 | 88.4; 87.3; 85.8 |
 
-The fixes show no cost at this rate.
+Without `--rate-scale`, on another such guest, all six runs were correct without a failed operation, and over the latency limits:
+
+| At 450,000 ops/s | 0.4.0 | 8e00424c |
+|---|---|---|
+| Worst window's GET p99 (ms) | 108.5; 58.4; 29.6 | 53.0; 44.0; 49.2 |
+| Worst window's PUT p99 (ms) | 223.2; 133.1; 112.1 | 127.0; 99.3; 75.3 |
+| Slowest operation (ms) | 1,098; 1,057; 1,130 | 672; 305; 229 |
+| The nodes' CPU time for each operation (µs) | 32.4; 31.7; 31.5 | 31.7; 31.6; 31.3 |
+
+The fixes show no cost at either rate.
 
 ## Independent tests
 
@@ -35,7 +44,7 @@ Model-run tests read the fixes and tried to break them on real processes. Their 
 | The fixes of those finds | 3. Their own fixes have had no independent test |
 
 The simulator passed the seeds 33000000 to 33009999 at 60b7a111. There, `bin/reproduce --fixed` passed 436 of 440 cases on a saturated machine. Three spoke version 3 of the RPC protocol, and pass at version 4.
-`many-generations-exceed-heartbeat` takes up to 20 minutes, and met the runner's timeout of 15, which is now 30.
+`many-generations-exceed-heartbeat` takes up to 20 minutes, and met the runner's timeout of 15, which is now 30. `bin/reproduce rolling-upgrade` passed at be489e11.
 
 Three changed tests are weaker than before:
 
@@ -49,6 +58,7 @@ Three changed tests are weaker than before:
 
 None has been reproduced unless it says so.
 
+- `BenchCommandTest` failed once beside other work, at a load average near 100: its client shed 34 reads.
 - Abandoned `/tree` requests stay in memory while their directory loads. With the ledger down and 200 connections, the live heap reached 240 of 256 MB.
 - One bad sector in `commit-range` prevented three starts of three, although the file is disposable.
 - A leader that was killed during its own removal still ran 8 s after the change had finished, at least three times.

@@ -191,6 +191,8 @@ def test_failed_batch_stays_a_batch(
 ) -> None:
     (node,) = start_nodes(1)
     client = connect_client(node)
+    # The mock stores no batch, so the check after a long upload would find its blobs absent.
+    monkeypatch.setattr(_transfers, "MAX_UNCONFIRMED_SECONDS", float("inf"))
     failures = [NodeFailure("UNAVAILABLE", is_overload=is_overload)] * 3
     batch_sizes = []
 
@@ -200,7 +202,6 @@ def test_failed_batch_stays_a_batch(
         response = MESSAGES["BatchUpdateBlobsResponse"]()
         for item in MESSAGES["BatchUpdateBlobsRequest"].FromString(request).requests:
             response.responses.add(digest=item.digest)
-            node.blobs[item.digest.hash] = item.data
         batch_sizes.append(len(response.responses))
         return response.SerializeToString()
 
