@@ -181,8 +181,13 @@ final class TransferScheduler {
 
     private @Nullable TransferQueue findNextQueue() {
         TransferQueue next = null;
+        TransferQueue thirdCopies = queues.get(TransferKind.THIRD_COPY);
+        boolean hasUrgentTransfer = queues.values().stream()
+                .anyMatch(queue -> !queue.equals(thirdCopies) && queue.canStartTransfer() && isUrgent(queue));
         for (TransferQueue queue : queues.values()) {
-            if (queue.canStartTransfer() && (next == null || queue.startedBytes < next.startedBytes)) {
+            // Third copies keep their share. The other queues go by urgency, as if they were one.
+            boolean isEligible = !hasUrgentTransfer || isUrgent(queue) || queue.equals(thirdCopies);
+            if (isEligible && queue.canStartTransfer() && (next == null || queue.startedBytes < next.startedBytes)) {
                 next = queue;
             }
         }
