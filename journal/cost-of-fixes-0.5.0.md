@@ -59,6 +59,7 @@ Three changed tests are weaker than before:
 None has been reproduced unless it says so.
 
 - `BenchCommandTest` failed once beside other work, at a load average near 100: its client shed 34 reads.
+- `DrainWithFailuresTest` failed once in 19 runs, at a load average of 180, with a request that ended as `UNAVAILABLE`. It was not diagnosed.
 - Abandoned `/tree` requests stay in memory while their directory loads. With the ledger down and 200 connections, the live heap reached 240 of 256 MB.
 - One bad sector in `commit-range` prevented three starts of three, although the file is disposable.
 - A leader that was killed during its own removal still ran 8 s after the change had finished, at least three times.

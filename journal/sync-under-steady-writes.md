@@ -30,7 +30,7 @@ No message changes, so nodes of 0.4.0 and 0.5.0 sync with each other.
 | Also limit the transfers by bytes | The add took 22 s and the catch-up 97 s. With 16,384 partitions nothing lagged, but the maintenance was refused (from the reports) |
 | The design, with the tails in the third copies' queue | All four scripts passed. But a tail begins with the last writes before the node joined, and in `SteadyWritesTest` 40 MB of those delayed the third copies of a healthy partition |
 | Batches of 256 KiB at any rate | At `repair_node_rate=16KiB`, 17 blobs overtook a single copy in `DrainWithFailuresTest`, which permits 12. Partitions now share a batch only up to 250 ms of the budget |
-| Equal bytes for all three queues, also beside an urgent repair | 18 blobs overtook a single copy in 1 of 4 further runs of that test, presumably through the tails. Backfill and tails now wait for an urgent transfer |
+| Equal bytes for all three queues, also beside an urgent repair | 18 blobs overtook a single copy in 1 of 4 further runs of that test, presumably through the tails. Backfill and tails now wait for an urgent transfer of either, and the order held in 18 runs |
 | Strict priority for third copies | Not built: writes above the throttle's rate would starve a repair |
 | Cache each joining partition's verdict on its tails | Kept. Computing it for each heartbeat was part of a lag report that took 22% of a slow joining node's loop |
 | Handle pages and fetched blobs in slices of 256 items, one for each iteration of the loop | Rejected. It should have kept a node without CPU time from shedding writes. The drain took 40 s instead of 12 s, and the add outlasted the load |
